@@ -41,7 +41,8 @@ export function lastingClaims(token: Text): Claims {
   const flat = (object: object, path: string): string[][] =>
     Object.entries(object).flatMap(([name, value]) => {
       if (PER_TOKEN.test(path + name)) return []
-      return value?.constructor === Object ? flat(value, `${path}${name}/`) : [[path + name, JSON.stringify(value)]]
+      const json = JSON.stringify(value)
+      return /^{"/.test(json) ? flat(value, `${path}${name}/`) : [[path + name, json]]
     })
   return Object.fromEntries(flat(claimsOf(token) ?? { token: token || undefined }, "").sort())
 }

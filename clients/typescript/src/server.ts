@@ -1,7 +1,7 @@
 // The API's side of optimistic writes, for node-postgres. docs/client.md gives the same steps for other languages.
 
 import { Refusal, type SentWrite } from "./writes/api.js"
-import { isRejection, runHandler } from "./writes/handling.js"
+import { isRejection, reasonFor, runHandler } from "./writes/handling.js"
 
 export { Refusal, type SentWrite }
 
@@ -94,7 +94,7 @@ export async function applyWrite(
     await transact(refusal == null ? undefined : `${refusal}`).catch(async (error) => {
       if (!(error instanceof Refusal) && !isRejection(error)) throw error
       await database.query("ROLLBACK")
-      await transact(error.message)
+      await transact(error instanceof Refusal ? error.message : reasonFor(error))
     })
   } catch (error) {
     isBroken = await database.query("ROLLBACK").then(

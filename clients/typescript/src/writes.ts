@@ -32,11 +32,11 @@ export function createWrites<Guesses extends Record<string, Guess>>(
     if (typeof writers === "object" && "url" in writers && !user) {
       throw new TypeError("only your proxy knows whose writes these are, so give createClient a `user`")
     }
-    return new PendingWrites(client, parts, options, (write, token, signal) => {
-      if (send) return send(write, { token, signal })
+    return new PendingWrites(client, parts, options, (write, token, signal, api) => {
+      if (send && !api) return send(write, { token, signal })
       const headers = { "content-type": "application/json", ...(token && { authorization: `Bearer ${token}` }) }
       // A redirect to a sign-in page would look like an answer.
-      return fetch(url!, { method: "POST", headers, body: JSON.stringify(write), redirect: "error", signal })
+      return fetch(api ?? url!, { method: "POST", headers, body: JSON.stringify(write), redirect: "error", signal })
     })
   }) as Writes as Writes<Guesses>
 }

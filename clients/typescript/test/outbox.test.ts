@@ -40,6 +40,8 @@ for (const [from, to, hasUser] of [
   [{ app: { companyId: 1, role: "a" } }, { app: { companyId: 2, role: "a" } }],
   [{ organization: ["acme"] }, { organization: ["rival"] }],
   [{ company_id: 1 }, { company_id: 2 }, true],
+  [{ organization: { acme: {} } }, { organization: { rival: {} } }],
+  [{ organization: { acme: { roles: ["a"] } } }, { organization: { rival: { roles: ["a"] } } }, true],
 ] as [Session, Session, boolean?][]) {
   story(`a write under ${JSON.stringify(from)} waits under ${JSON.stringify(to)}`, async (api) => {
     const page = await writeOffline(api, api.open({ ...ADA, ...from }, hasUser ? { user: () => "ada" } : {}))
@@ -252,6 +254,36 @@ for (const [sameApi, outcome] of [
     await goOnline(api, sameApi ? [1, 2] : [2, 1])
   })
 }
+
+story("a write goes to the `url` for which it was made, and can be cancelled if that is gone", async (api, world) => {
+  const posted: string[] = []
+  function open(url: string) {
+    const fetch: typeof world.engine.fetch = (to, init) => {
+      if (!to.startsWith("/")) return world.engine.fetch(to, init)
+      const write = JSON.parse(`${init.body}`)
+      if (write.args?.mark === 2) return offline()
+      return api.route(() => api.apply(write, tokenFor(ADA)).finally(() => posted.push(to)), write)
+    }
+    const tab = api.browser.open("ada", [], { fetch })
+    return { tab, writes: tab.script.createWrites(tab.client, { url, guesses: { mark(_, _args: object) {} } }) }
+  }
+  api.route = offline
+  const first = open("/acme")
+  for (const mark of [1, 2]) await Promise.all([first.writes.run("mark", { mark }).saved, world.run()])
+  first.tab.crash()
+  const { writes } = open("/rival")
+  writes.run("mark", { mark: 3 })
+  await goOnline(api, [1])
+  void writes.cancel(writes.pending[0]!.id)
+  await goOnline(api, [1, 3])
+  assert.deepEqual(posted, ["/acme", "/rival", "/rival"])
+})
+
+story("an object in the claims that has only gained a member holds no write", async (api) => {
+  const page = await writeOffline(api, api.open({ ...ADA, user_metadata: {}, access: { a: { roles: [] } } }))
+  page.become({ ...ADA, user_metadata: { name: "Ada" }, access: { a: { roles: [] }, b: { roles: [] } } })
+  await goOnline(api, [1])
+})
 
 // Cancelling and erasing
 
@@ -466,6 +498,42 @@ story(
     assert.deepEqual([second.told.filter((it) => /^Refusal: .* 90 days/.test(it)).length, api.stored], [2, []])
   },
 )
+
+story("a write that was saved while the clock was a year behind is delivered", async (api, world) => {
+  const first = api.open(ADA)
+  api.route = (apply) =>
+    apply().finally(() =>
+      world.database.commit(({ writers: { rows } }) => {
+        for (const [key, row] of rows) rows.set(key, { ...row, written_at: new Date(Date.now()).toISOString() })
+      }),
+    )
+  await Promise.all([first.write().confirmed, world.run(3000)])
+  first.crash()
+  api.route = offline
+  world.clock.now -= 365 * DAY
+  const second = api.open(ADA)
+  await Promise.all([second.write().saved, world.run()])
+  second.crash()
+  world.clock.now += 365 * DAY
+  api.open(ADA)
+  await goOnline(api, [1, 2])
+})
+
+story("saved rows are shown offline after a crash amid a batch of writes", async (api, world) => {
+  const page = api.open(ADA)
+  page.tab.query("mine")
+  await world.run()
+  const [{ records }, write] = [api.browser, api.browser.records.write]
+  records.write = (owner, ...given) =>
+    /^rows/.test(owner) ? new Promise(() => {}) : write.call(records, owner, ...given)
+  api.route = (apply, { number }) => (number === 1 ? apply() : offline())
+  await Promise.all([page.write().confirmed, page.write().saved, world.run(2000)])
+  page.crash()
+  records.write = write
+  const query = api.open(ADA, { fetch: offline, transport: "sse" }).tab.query("mine")
+  await world.run()
+  assert.equal(query.status, "behind")
+})
 
 story("a write is still delivered after 80 days offline", async (api, world) => {
   ;(await writeOffline(api, api.open(ADA))).crash()

@@ -293,3 +293,12 @@ story("rows are saved if the app names its next user before it has their token",
   await world.clock.pass(1000)
   assert.equal(query.status, "behind")
 })
+
+story("rows go if the organization changes only in the name of an empty claim", async (world) => {
+  let name = "acme"
+  const query = world.start({ token: () => tokenOf("ada", { organization: { [name]: {} } }) }).query("others")
+  await world.run()
+  name = "rival"
+  await world.clock.pass(9000)
+  assert.equal(query.status, "loading")
+})

@@ -13,6 +13,8 @@ export interface Author {
   subject?: string
   /** The token's claims that may name an organization. There are none if no token was known. */
   claims?: Claims
+  /** The names of each object's objects that have no such claim, as in `"organization": {"acme": {}}`. */
+  members?: Claims
   /** Format 1 recorded only the claims whose paths match this pattern, and no lists. */
   recorded?: string
   /** Format 1 recorded nothing of them, so only their row of the table of writers can show who they are. */
@@ -45,15 +47,19 @@ export const authorOf = (token: string | undefined, verdicts?: Verdicts): Author
 
 export function authorWith({ sub, ...others }: Record<string, unknown>, verdicts?: Verdicts): Author {
   const subject = utf8(sub?.toString())
-  const find = (value: unknown, path: string): [string, Claims[string]][] => {
+  const members: Record<string, string[]> = {}
+  const find = (value: unknown, path: string, parent = ""): [string, Claims[string]][] => {
     // Without a `sub`, an address or a role may be all that tells two users apart.
     const isLeftOut = subject === undefined ? RENEWED.test(path) : isIncidental(path) && !verdicts?.(path)
     if (value === null || isLeftOut) return []
     if (Array.isArray(value)) return [[path, value.map((item) => JSON.stringify(item))]]
     if (typeof value !== "object") return [[path, `${value}`]]
-    return Object.entries(value).flatMap(([name, inner]) => find(inner, `${path}/${name}`))
+    const found = Object.entries(value).flatMap(([name, inner]) => find(inner, `${path}/${name}`, path))
+    if (parent && found.length === 0)
+      members[parent] = [...(members[parent] ?? []), path.slice(parent.length + 1)].sort()
+    return found
   }
-  return { subject, claims: Object.fromEntries(find(others, "")) }
+  return { subject, claims: Object.fromEntries(find(others, "")), members }
 }
 
 /**
@@ -62,8 +68,13 @@ export function authorWith({ sub, ...others }: Record<string, unknown>, verdicts
  */
 export function differences(author: Author, present: Author, verdicts: Verdicts): string[] {
   if (!author.claims || !present.claims || author.claims === present.claims) return []
-  return Object.keys({ ...author.claims, ...present.claims }).filter((path) => {
-    const [was, is] = [author.claims![path], present.claims![path]]
+  // An earlier record has no `members`.
+  const [before, now] = [author, present].map((it) => ({
+    ...(author.members && present.members && it.members),
+    ...it.claims,
+  }))
+  return Object.keys({ ...before, ...now }).filter((path) => {
+    const [was, is] = [before![path], now![path]]
     if (JSON.stringify(was) === JSON.stringify(is)) return false
     if (author.recorded && (Array.isArray(is) || !new RegExp(author.recorded, "i").test(path))) return false
     const isLikely = !isIncidental(path) && (!author.user || !present.user || PLACE.test(inWords(path)))

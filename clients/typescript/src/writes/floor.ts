@@ -28,6 +28,7 @@ export class Floor {
   /** The floor is read after the writes, so it covers each one that was removed before those were. */
   async load() {
     this.isLoading = true
+    void this.outbox.recall(this.owner, ({ sourceTime = 0 }) => this.outbox.witnessTime(sourceTime))
     await this.outbox.read()
     if (!this.outbox.error) {
       await this.outbox.recall(this.owner, ({ position = "0", raisedAt = 0 }) => {
@@ -46,9 +47,9 @@ export class Floor {
   /** Writes are about to be removed, whose results the present rows have. */
   raise() {
     const position = this.#position
-    const raised = { position: `${position}`, raisedAt: Date.now() }
+    const raised = { position: `${position}`, raisedAt: Date.now(), sourceTime: this.outbox.sourceTime }
     this.#removedAt = position
-    this.outbox.note(this.owner, (former) => (BigInt(former.position ?? 0) > position ? former : raised))
+    this.outbox.note(this.owner, (former) => (BigInt(former.position ?? 0) > position ? former : raised), true)
   }
 
   published(isLive: boolean) {

@@ -4,6 +4,7 @@ import type { Connection } from "../server.js"
 
 /** What node-postgres says of an error. */
 interface Failure {
+  message?: string
   code?: string
   severity?: string
   routine?: string
@@ -28,9 +29,18 @@ const JUDGES = /^(ExecWithCheckOptions|exec_stmt_raise|makepol|prssyntaxerror)$|
 /** Where an error is if a value cannot be parsed, whichever SQLSTATE its type gives. */
 const PARAMETER = /portal.* parameter \$\d/
 
-/** Whether Postgres has rejected the write itself. A query builder may have wrapped its error. */
+/** A query builder may have wrapped Postgres's error. */
+const unwrapped = (error: Failure | undefined): Failure => (error?.cause?.severity ? error.cause : error) ?? {}
+
+/** What the user is told of a rejection. A wrapper's own message may have the handler's SQL and its values. */
+export function reasonFor(error: Failure): string {
+  const { severity, message, code } = unwrapped(error)
+  return (severity && message) || `Postgres has rejected the write, with the code ${code}`
+}
+
+/** Whether Postgres has rejected the write itself. */
 export function isRejection(error: Failure | undefined): boolean {
-  const { code = "", severity, routine = "", where = "" } = (error?.cause?.severity ? error.cause : error) ?? {}
+  const { code = "", severity, routine = "", where = "" } = unwrapped(error)
   if (!severity) return COMMON.test(code)
   if (!/^[0-9A-Z]{5}$/.test(code) || PASSING.test(code)) return false
   // The same write would get any of the rest again, such as a bad value, a broken constraint, a limit or an app's own code.

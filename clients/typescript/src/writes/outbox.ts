@@ -25,11 +25,19 @@ export interface OutboxEvents extends StoredEvents {
 
 type Message = (Saved & { isSaved?: boolean })[]
 
+interface Note {
+  revise?: (former: Saved) => Saved
+  /** It would hide the saved rows unless those are as new as the ones that were on the screen when it was made. */
+  needsRows?: boolean
+}
+
 export class Outbox {
   /** In the order in which they must be applied. The array is replaced whenever anything about them may have changed. */
   entries: readonly Entry[] = []
   /** Why the store may have writes that `entries` lacks. */
   error?: Error
+  /** The last time that has been seen from Postgres. No write is made earlier, whatever the device's clock says. */
+  sourceTime = 0
   readonly #stored?: Stored
   readonly #channel?: BroadcastChannel
   #last?: Entry
@@ -41,7 +49,7 @@ export class Outbox {
   readonly #done = new Map<string, number>()
   /** What the store has yet to take, by owner. */
   readonly #unsaved = new Map<string, Saved>()
-  readonly #notes = new Map<string, { revise?: (former: Saved) => Saved }>()
+  readonly #notes = new Map<string, Note>()
   readonly #heard: Message = []
   #time = 0
   #failures = 0
@@ -79,6 +87,10 @@ export class Outbox {
     return this.#isStored.get(entry) === false
   }
 
+  witnessTime(time: number) {
+    this.sourceTime = Math.max(this.sourceTime, time)
+  }
+
   add(content: Content): { entry: Entry; saved: Promise<void> } {
     const last = this.#last
     const goesOn = last && last.number < MAX_NUMBER && whose(last) === whose(content)
@@ -111,9 +123,9 @@ export class Outbox {
   }
 
   /** Has a floor or an author replaced or removed, before any more writes are removed. */
-  note(owner: string, revise?: (former: Saved) => Saved) {
+  note(owner: string, revise?: Note["revise"], needsRows?: boolean) {
     if (!this.#stored) return
-    this.#notes.set(owner, { revise })
+    this.#notes.set(owner, { revise, needsRows })
     this.#tidySoon()
   }
 
@@ -138,7 +150,8 @@ export class Outbox {
     if (!wasClosed && writes.length > 0) this.#channel?.postMessage([{ writes, areCancelled: true, isSaved: true }])
     if (!wasClosed && this.#hasUnsaved) void this.#sync()
     await this.#inTurn(async () => {
-      await this.#prune(erased ? isErased : () => false)
+      const notes = [...this.#notes].filter(([, { needsRows }]) => !needsRows)
+      await this.#prune(erased ? isErased : () => false, notes)
       // A write that shares its record with one that must stay is cancelled instead.
       const left = [...stored.known.values()].flatMap((it) => it.writes?.filter((entry) => ids.has(idOf(entry))) ?? [])
       const cancellation = { writes: left, areCancelled: true }
@@ -206,6 +219,7 @@ export class Outbox {
   #place(made: Entry[]) {
     this.#time = Math.max(this.#time, this.#stored!.time)
     for (const entry of made) {
+      entry.madeAt = Math.max(entry.madeAt, this.sourceTime)
       entry.time = this.#time = Math.max(this.#time + 1, entry.madeAt)
       entry.author = { ...entry.author }
     }
@@ -244,13 +258,14 @@ export class Outbox {
   }
 
   async #tidy() {
-    const [done, failures] = [new Map(this.#done), this.#failures]
+    const [done, notes, failures] = [new Map(this.#done), [...this.#notes], this.#failures]
     const isDone = (entry: Entry) => isAmong(done, entry)
     for (const [owner, { writes }] of this.#unsaved) if (writes?.every(isDone)) this.#unsaved.delete(owner)
     if (this.error || this.#hasUnsaved) await this.read()
-    if (this.#spent(isDone).length > 0) await this.events.rowsSaved().catch(() => {})
+    const needsRows = this.#spent(isDone).length > 0 || notes.some(([, it]) => it.needsRows)
+    if (needsRows) await this.events.rowsSaved().catch(() => {})
     if (this.#isClosed) return
-    await this.#inTurn(() => this.#prune(isDone)).catch(() => {})
+    await this.#inTurn(() => this.#prune(isDone, notes)).catch(() => {})
     this.#timer = undefined
     if (this.#failures === failures) this.#failures = 0
     const left = this.#notes.size + this.#spent((entry) => isAmong(this.#done, entry)).length
@@ -267,9 +282,9 @@ export class Outbox {
     )
   }
 
-  async #prune(isSpent: (entry: Entry) => boolean) {
+  async #prune(isSpent: (entry: Entry) => boolean, notes: [string, Note][]) {
     const stored = this.#stored!
-    for (const [owner, note] of [...this.#notes]) {
+    for (const [owner, note] of notes) {
       // If the store is full, only removing writes may make room.
       await stored.note(owner, note.revise).then(
         () => this.#notes.get(owner) === note && this.#notes.delete(owner),

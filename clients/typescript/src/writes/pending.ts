@@ -96,7 +96,7 @@ export class PendingWrites implements Writes, Overlay {
     const { store } = parts.options
     this.#placing = new Placing(core.state, results)
     this.#records = store && ("load" in store ? store.records : store.device.records)
-    this.#server = { engine: `${parts.options.url}`, api: options.url?.toString() }
+    this.#server = { engine: `${parts.options.url}`, api: options.url ? fromAnyPage(`${options.url}`) : undefined }
     this.#writers = new Writers(client, parts, options.writers)
     this.#outbox = new Outbox(this.#records, {
       arrive: (take) => this.#change(take),
@@ -342,6 +342,7 @@ export class PendingWrites implements Writes, Overlay {
   /** Finds which of the outbox's writes are pending, shown and sent, and removes those that are done. */
   #revise() {
     const [present, outbox, writers] = [this.#present, this.#outbox, this.#writers]
+    if (outbox.entries.length > 0) outbox.witnessTime(writers.latestTime)
     const own = () => outbox.entries.filter((entry) => this.#owns(entry))
     const included = this.#settle(own())
     const done = [...included].filter((entry) => this.#sender.isAcknowledged(entry))
@@ -449,6 +450,9 @@ export class PendingWrites implements Writes, Overlay {
     return write
   }
 }
+
+const fromAnyPage = (url: string, page = globalThis.document?.baseURI) =>
+  page && !/^(\/|https?:)/i.test(url) ? new URL(url, page).href : url
 
 const isSame = (a: readonly unknown[], b: readonly unknown[]) =>
   a.length === b.length && a.every((it, at) => it === b[at])

@@ -206,7 +206,7 @@ export class Present {
   }
 
   #takeToken(text: string | undefined) {
-    const { user, subject, claims } = this.author
+    const { user, subject, claims, members } = this.author
     const bearer = { user, ...authorOf(text, this.#verdicts) }
     ;[this.#text, this.#bearer] = [text, text ? bearer : undefined]
     this.revision++
@@ -219,7 +219,7 @@ export class Present {
     // Either `user` is stale, or they have a new `sub`. This page makes no writes, and the next begins afresh.
     if (!isKnown && this.#isRemembered) return this.forget()
     if (!claims && !this.isForeign(this.author)) Object.assign(this.author, bearer)
-    if (JSON.stringify([subject, claims]) !== JSON.stringify([bearer.subject, bearer.claims]))
+    if (JSON.stringify([subject, claims, members]) !== JSON.stringify([bearer.subject, bearer.claims, bearer.members]))
       this.outbox.note(ownerOfAuthor(user), () => ({ author: bearer }))
     ;[this.author, this.#isProven] = [bearer, true]
   }

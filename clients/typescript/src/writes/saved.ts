@@ -22,8 +22,8 @@ export interface Content extends Packed {
   readonly authorId?: string
   /** Where it was to go. */
   readonly server?: Server
-  /** By the device's clock, which may be wrong. */
-  readonly madeAt: number
+  /** By the device's clock, which may be wrong. Before it is saved, it is raised to the last time seen from Postgres. */
+  madeAt: number
 }
 
 export interface Entry extends Content {
@@ -40,6 +40,8 @@ export interface Saved {
   /** A floor, and when it was raised. */
   readonly position?: string
   readonly raisedAt?: number
+  /** The last time that had then been seen from Postgres. */
+  readonly sourceTime?: number
   /** Whom the last token of one `user` named. */
   readonly author?: Author
 }

@@ -30,7 +30,8 @@ export interface SenderHost {
   /** How the write is to be sent now. It throws if the write must wait. */
   terms(entry: Entry): { token?: string } & Pick<SentWrite, "user" | "refusal">
   isLive(): boolean
-  send(write: SentWrite, token: string | undefined, signal: AbortSignal): Promise<Response>
+  /** Without `api`, it goes to the app's present one. */
+  send(write: SentWrite, token: string | undefined, signal: AbortSignal, api?: string): Promise<Response>
   /** Is told why each attempt failed, or that it did not. */
   attempted(error: Error | undefined): void
 }
@@ -111,7 +112,9 @@ export class Sender {
     const { writer, number, name } = entry
     const after = this.outbox.entries.filter((it) => it.writer === writer && it.number < number).at(-1)?.number ?? 0
     const post = async (more: Partial<SentWrite>) => {
-      const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal)
+      // The address may name a workspace. A refusal changes none, and must get through although that address is gone.
+      const api = more.refusal === undefined ? entry.server?.api : undefined
+      const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal, api)
       return { isOk: response.ok, status: response.status, body: lenientJson(await response.text()) }
     }
     const denials = (this.#denials.get(entry) ?? 0) + 1

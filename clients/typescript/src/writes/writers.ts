@@ -59,6 +59,12 @@ export class Writers {
     return new Map(rows.map((row) => [row.writer, row]))
   }
 
+  /** When the user last wrote, by Postgres's clock, or else 0. */
+  get latestTime(): number {
+    const rows = this.areKnown ? [...this.rows().values()] : []
+    return rows.reduce((latest, row) => Math.max(latest, Date.parse(row.written_at ?? "") || 0), 0)
+  }
+
   /** Whether an old write may have been applied, and its writer's row deleted since. Rows are deleted oldest first. */
   mayHaveForgotten({ writer, madeAt }: Entry): boolean {
     const rows = this.rows()

@@ -325,6 +325,14 @@ test("a write is refused if Postgres would always reject it, and not for a fault
   )
 })
 
+test("a refusal has Postgres's message, and not the SQL and values that a query builder adds", async () => {
+  for (const keep of [(cause: unknown) => ({ cause }), () => ({ code: "22012" })]) {
+    const wrap = (cause: unknown) => Promise.reject(Object.assign(new Error("params: secret"), keep(cause)))
+    const outcome = await outcomeOf((database) => database.query("SELECT 1 / 0").catch(wrap))
+    assert.match(`${outcome}`, /^(?!.*secret).*(division by zero|22012)/)
+  }
+})
+
 test("a value that its type cannot parse refuses a write, and another service's error code does not", async () => {
   await source.query("CREATE EXTENSION ltree")
   assert.match(`${await outcomeOf((database) => database.query("SELECT $1::ltree", ["my folder"]))}`, /syntax error/)
@@ -361,6 +369,7 @@ test("a handler that waits keeps its transaction alive, unless the app has set a
     async function it(database: Connection) {
       const { rows } = await database.query("SHOW idle_in_transaction_session_timeout")
       assert.equal(rows[0]!.idle_in_transaction_session_timeout, limit)
+      await new Promise(setImmediate)
       t.mock.timers.tick(10_000)
       const activity = `SELECT query FROM pg_stat_activity WHERE application_name = 'waits${own}'`
       await until("Postgres has heard", async () => (await source.query(activity)).rows[0].query === last)

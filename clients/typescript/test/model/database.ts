@@ -5,7 +5,7 @@ import type { Message, Schema } from "../../src/protocol.js"
 
 export type TableName = "a" | "b" | "writers"
 export type ModelRow = { id: string; owner: string; n: string; note: string | null } & Partial<WriterRow>
-type WriterRow = Record<"writer" | "number" | "refusals", string>
+type WriterRow = Record<"writer" | "number" | "refusals" | "written_at", string>
 
 interface Definition {
   table: TableName
@@ -24,7 +24,7 @@ const SHAPES: Record<string, Definition> = {
   others: { table: "b", columns: ALL, admits: ({ owner }, user) => owner !== user },
 }
 export const NAMES = Object.keys(SHAPES)
-SHAPES.writers = { ...SHAPES.mine!, table: "writers", columns: ["id", "writer", "number", "refusals"] }
+SHAPES.writers = { ...SHAPES.mine!, table: "writers", columns: ["id", "writer", "number", "refusals", "written_at"] }
 
 /** A shape's name may be followed by `:least:limit`. It is then narrowed to a window of the rows with `n >= least`. */
 function definitionOf(name: string): Definition {
@@ -120,7 +120,7 @@ export class Database {
     const tables = this.#byWitness.get(witness) ?? this.#history[position]!
     const rows = [...tables[table].rows.values()].filter((row) => admits(row, user))
     rows.sort((a, b) => (limit ? Number(a.n) - Number(b.n) : 0) || Number(a.id) - Number(b.id))
-    return rows.slice(0, limit).map((row) => Object.fromEntries(columns.map((column) => [column, row[column]!])))
+    return rows.slice(0, limit).map((row) => Object.fromEntries(columns.map((column) => [column, row[column] ?? null])))
   }
 
   firstSync(shape: Shape, position: number): Message[] {
