@@ -42,4 +42,4 @@ A database that it had synced on 15 also worked after `pg_upgrade` to 18.
 **The schema's upgrade deadlocked with the DDL.** It locked `settings` and then each other table as it came to it, while a trigger that had read `watched` waited for `settings`. The engine was the victim in that run, and either can be.
 It now takes all its tables first, waiting 50 ms at a time, for up to 8 s.
 
-If the engine refuses to start, it repairs the publication only under a schema of its own version. So whoever upgrades Postgres and the engine at once must clear that refusal before the application can update a table with a generated column.
+If the engine refused to start, it repaired the publication only under a schema of its own version. That is [fixed](bugs/updates-fail-after-pg-upgrade-to-18.md).

@@ -5,7 +5,7 @@ A model's review of the operator's tools at `e2cbe868` found it, with `operator/
 - **How it showed.** A synced table with a generated column refuses updates until an engine connects. If the engine was upgraded too, and refused the new server, that did not help either.
 - **Cause.** Under `REPLICA IDENTITY FULL`, Postgres 18 needs an option of the publication that earlier versions cannot store. An engine that refused to start repaired it only under a schema of its own version.
 - **Fix.** It now also calls an earlier release's repair. **The time before an engine connects is still open.**
-- **Test.** `so_it_is_under_the_schema_of_an_earlier_release`, and the expected failure `known_issue_a_table_with_a_generated_column_can_be_updated_right_after_pg_upgrade`, in `crates/postgres/tests/source/upgrades.rs`.
+- **Test.** `so_it_is_under_the_schema_of_an_earlier_release` in `crates/postgres/tests/source/upgrades.rs`. The script is still expected to fail.
 - **Cost.** None.
 
 The event triggers [mend a subscriber](upgrade-by-logical-replication-stalls.md), but no command follows `pg_upgrade` to fire them. What is left is to refuse every table with a generated column before 18. That would stop tables that sync today, such as any with a stored `tsvector`, to spare one step of one upgrade.

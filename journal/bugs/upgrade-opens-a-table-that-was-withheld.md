@@ -4,7 +4,7 @@ A model's review of the operator's tools at `e2cbe868` found it, with `operator/
 
 - **How it showed.** The operator deleted a table's lines from the doctor's SQL. The SQL for the next upgrade had them again, after 5,000 others, and the table was served.
 - **Cause.** Nothing told a withheld table from a new one.
-- **Fix.** The doctor offers a table once. Its SQL, and each upgrade, record the highest oid so far in a comment on `admitted`. For older tables, the grant, the admission, `BYPASSRLS` and membership of the owner are printed as comments. Without a valid record, as under an earlier release or in a restored copy, every table counts as older. A role that has yet to get its rights on the schema is granted what another engine's role can read, or else what is published.
+- **Fix.** The doctor offers a table once. Its SQL, and each upgrade, record the highest oid so far in a comment on `admitted`. For older tables, the grant, the admission, `BYPASSRLS` and membership of the owner are printed as comments. At an upgrade, and in a restored copy, every table counts as older. A role that has yet to get its rights on the schema is granted what another engine's role can read, or else what is published.
 - **Test.** `crates/postgres/tests/source/withheld.rs`.
 - **Cost.** A table that was created before an upgrade, a restore or a new installation, and not yet admitted, must have its lines uncommented.
 

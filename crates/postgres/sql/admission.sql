@@ -79,5 +79,8 @@ BEGIN
     (SELECT coalesce(max(oid), 0) FROM pg_class WHERE has_offered));
 END $$;
 
--- The publication is made after the first installation, and outlasts any later one.
-DO $$ BEGIN PERFORM @name@.note_offered(EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@')); END $$;
+-- Only the first installation leaves tables to be offered. The publication is made after it, and outlasts any later one.
+DO $$ BEGIN
+  PERFORM @name@.note_offered(EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@')
+    OR obj_description('@name@'::regnamespace, 'pg_namespace') IS NOT NULL);
+END $$;

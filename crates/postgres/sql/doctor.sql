@@ -4,7 +4,7 @@ SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
     'fix', format(fix, c.oid::regclass, current_user, relnamespace::regnamespace, partial, installer.rolname, array_to_string(schemas, ', '),
       current_database()),
     'needs_admission', step = 6,
-    'is_withheld', c.oid::int8 <= offered.last AND CASE step
+    'is_withheld', (@is_upgrade@ OR c.oid::int8 <= offered.last) AND CASE step
       -- A new role gets what another engine's role has. After a restore without privileges, only the publication tells.
       WHEN 3 THEN @has_rights@ OR NOT coalesce((SELECT bool_or(has_table_privilege(engine, c.oid, 'SELECT')) FROM unnest(engines) engine), is_listed)
       WHEN 4 THEN NOT is_listed ELSE step = 6 END,

@@ -65,7 +65,7 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     findings.extend(examine_skipping(&mut connection, &server).await?);
     findings.extend(examine_sessions(&mut connection, &target, config).await?);
     findings.extend(examine_walsender(&mut connection, &server).await?);
-    findings.extend(others_triggers::examine(&mut connection).await?);
+    findings.extend(others_triggers::examine(&mut connection, installation.schema).await?);
     findings.extend(wal_cost::examine(&mut connection).await?);
     findings.extend(promotion::examine(&mut connection, &target).await?);
     // A running engine may have the last walsender that the server allows.

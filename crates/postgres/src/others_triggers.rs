@@ -4,6 +4,7 @@
 use crate::client::Connection;
 use crate::doctor::{Finding, Severity};
 use crate::error::{Error, Result, code};
+use crate::installation::SchemaState;
 
 /// The classes of error that say nothing about the code that met them: a lack of resources, a cancellation or a shutdown.
 const INTERRUPTIONS: [&str; 2] = ["53", "57"];
@@ -35,7 +36,7 @@ pub fn attribute(error: Error) -> Error {
 }
 
 /// Tries a join's command on a temporary table, and rolls it back.
-pub async fn examine(connection: &mut Connection) -> Result<Option<Finding>> {
+pub async fn examine(connection: &mut Connection, schema: SchemaState) -> Result<Option<Finding>> {
     let has_any =
         "SELECT to_json(EXISTS (SELECT FROM pg_event_trigger WHERE NOT starts_with(evtname, 'sharedview')))";
     if !connection.json::<bool>(has_any, &[]).await? {
@@ -51,7 +52,7 @@ pub async fn examine(connection: &mut Connection) -> Result<Option<Finding>> {
         _ => None,
     };
     Ok(problem.map(|problem| Finding {
-        severity: Severity::Warning,
+        severity: if schema == SchemaState::Current { Severity::Warning } else { Severity::Error },
         problem: format!("the engine cannot install itself or begin to sync a table, since {problem}"),
         fix: format!("-- {FIX}"),
     }))

@@ -34,6 +34,7 @@ pub async fn examine(
     let is_admitted = if installation.schema == SchemaState::Current { IS_ADMITTED } else { "false" };
     let sql = include_str!("../sql/doctor.sql")
         .replace("@is_admitted@", is_admitted)
+        .replace("@is_upgrade@", &(installation.schema == SchemaState::Outdated).to_string())
         .replace("@has_rights@", &installation.has_rights.to_string());
     let problems: Vec<TableProblem> = match connection.json(&target.sql(&sql), &[]).await {
         // The check of sessions says who has the lock.

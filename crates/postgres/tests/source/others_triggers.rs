@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use sv_model::Catalog;
-use sv_postgres::{Config, doctor};
+use sv_postgres::{Config, Severity, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, ROLES, name, refusal, set_up};
@@ -35,5 +35,19 @@ async fn a_failing_event_trigger_stops_no_read_and_is_named_where_it_stops_a_joi
             postgres.connect().await?.query("SELECT FROM ddl_log WHERE tag = 'ALTER TABLE'", &[]).await?;
         assert_eq!(audited.len(), 1);
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_doctor_fails_if_an_event_trigger_would_stop_the_installation() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let freeze = "CREATE FUNCTION refuse() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no DDL now'; END $$;
+        CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse()";
+    postgres.execute(freeze).await?;
+    let finding = doctor(&Config::new(postgres.url())).await?.remove(0);
+    assert!(
+        finding.severity == Severity::Error && finding.problem.contains("public.refuse()"),
+        "{finding:?}"
+    );
     Ok(())
 }

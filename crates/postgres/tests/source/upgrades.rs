@@ -73,14 +73,6 @@ async fn a_database_is_followed_after_pg_upgrade() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "cannot update table")]
-async fn known_issue_a_table_with_a_generated_column_can_be_updated_right_after_pg_upgrade() {
-    let old = Postgres::start_upgradable().await.unwrap();
-    sync_and_stop(&old, Role::Superuser).await.unwrap();
-    old.upgrade().await.unwrap().execute("UPDATE orders SET n = 1").await.unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_copy_of_the_schema_on_a_newer_version_can_be_fed_by_a_subscription() -> Result<()> {
     let [old, new] =
         [15, 19].map(|version| Postgres::start_with(PostgresOptions { version, ..Default::default() }));

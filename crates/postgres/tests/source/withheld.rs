@@ -5,9 +5,9 @@ use sv_model::Catalog;
 use sv_postgres::{Config, doctor, install_sql};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, name, obey_doctor, refusal, url_as};
+use crate::follower::{Follower, admit, name, obey_doctor, refusal, url_as};
 
-on_each_version!(a_withheld_table_is_not_offered_again_but_a_new_one_is);
+on_each_version!(a_withheld_table_is_not_offered_again_but_a_new_one_is, an_upgrade_offers_no_table);
 
 async fn a_withheld_table_is_not_offered_again_but_a_new_one_is(options: PostgresOptions) -> Result<()> {
     // Either of a table's two lines withholds it.
@@ -48,5 +48,19 @@ async fn a_withheld_table_is_not_offered_again_but_a_new_one_is(options: Postgre
             follower.stop(&postgres).await?;
         }
     }
+    Ok(())
+}
+
+async fn an_upgrade_offers_no_table(options: PostgresOptions) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    let url = admit(&postgres).await?;
+    // Without the publication, this is a database on which the engine has yet to run.
+    let changes = "CREATE TABLE salaries (id int PRIMARY KEY); DROP PUBLICATION sharedview;
+        COMMENT ON SCHEMA sharedview IS 'version 35, checksum 0'";
+    postgres.execute(changes).await?;
+    obey_doctor(&postgres, &url).await?;
+    obey_doctor(&postgres, &url).await?;
+    let follower = Follower::open(&url, Catalog::default()).await?;
+    assert!(refusal(follower.opened.session.join(name("salaries")).await).contains("may not read"));
     Ok(())
 }
