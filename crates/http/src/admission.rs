@@ -16,7 +16,6 @@ use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::pages::{PageMemory, PageReader};
 use crate::stream::offset::{Offset, ReadAhead};
-use crate::stream_start;
 use crate::transport::problem::Problem;
 
 /// A long poll ends when its token expires. This is the time that it then has to make its answer.
@@ -55,18 +54,17 @@ impl Admission {
         Some(self.offset_ages.earliest(max_age, subscription.identity().epoch, subscription.head()))
     }
 
-    /// Call it before choosing the position at which a new stream's handle is sealed.
+    /// Call it before choosing the position at which a new stream's handle is sealed. A node is behind Postgres, so its
+    /// own position may be from before the client was let in, or from before it was shut out.
     pub async fn await_source(
         &self,
         subscription: &Subscription,
         holder: Option<&Holder>,
-        grant: Option<&Grant>,
     ) -> Result<(), Refusal> {
-        if holder.is_none() {
-            return Ok(());
+        match holder {
+            Some(_) => Box::pin(self.serve.pass_source(subscription.identity().epoch)).await,
+            None => Ok(()),
         }
-        let token = grant.and_then(|grant| Some((&grant.user.token_start, grant.claims?)));
-        stream_start::await_access(&self.serve, subscription, token).await
     }
 
     /// Call it after choosing that position, if nothing is read there. Once its epoch has ended, a subscription gives its

@@ -25,7 +25,6 @@ mod pages;
 mod server;
 mod shared_rows;
 mod stream;
-mod stream_start;
 mod transport;
 
 pub use access::error::AccessError;

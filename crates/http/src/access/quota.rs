@@ -15,7 +15,6 @@ use sv_serve::{Refusal, Subscription};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use crate::stream_start::{ClaimsId, TokenStart};
 use crate::transport::problem::Problem;
 
 /// The period of the limits that are rates. It is about as long as a subscription outlives its last client.
@@ -201,10 +200,6 @@ impl Quotas {
         Ok(user.clone())
     }
 
-    pub fn claims_id(&self, claims: &serde_json::Value) -> ClaimsId {
-        ClaimsId(self.hasher.hash_one(claims))
-    }
-
     pub fn shape_id(&self, shape: &Shape) -> ShapeId {
         ShapeId(self.hasher.hash_one(shape))
     }
@@ -223,7 +218,6 @@ pub struct User {
     /// Held while waiting for first-sync memory, so that each user has one request in that queue and users take
     /// turns.
     pub page_queue: tokio::sync::Mutex<()>,
-    pub token_start: TokenStart,
     requests: RequestLimit,
     metered_reads: Arc<Semaphore>,
     limits: Limits,
@@ -273,7 +267,6 @@ impl User {
             connections: Arc::new(Semaphore::new(limits.connections())),
             page_reads: Arc::new(Semaphore::new(PAGE_READS)),
             page_queue: Default::default(),
-            token_start: TokenStart::default(),
             requests: RequestLimit::new(limits.requests()),
             metered_reads: Arc::new(Semaphore::new(METERED_READS)),
             limits,

@@ -24,7 +24,6 @@ use super::tables::AllowedTables;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
 use crate::access::cipher::Cipher;
-use crate::stream_start::ClaimsId;
 use crate::transport::problem::Problem;
 
 pub struct Access {
@@ -47,8 +46,6 @@ pub struct Grant {
     pub expiry: Instant,
     pub holder: Holder,
     pub user: Arc<User>,
-    /// It is `None` for a ticket.
-    pub claims: Option<ClaimsId>,
     pub shape: ShapeId,
     /// The columns that a subset may name, if they are not just those that the shape returns.
     pub queryable_columns: Option<String>,
@@ -129,7 +126,6 @@ impl Access {
         }
         grant.permits.push(named.enter().await?);
         grant.counted = Some(CountedClient::of(name));
-        grant.claims = Some(self.quotas.claims_id(&token.claims));
         grant.queryable_columns = named.queryable_columns();
         Ok((shape, grant))
     }
@@ -171,7 +167,6 @@ impl Access {
             expiry,
             holder,
             user,
-            claims: None,
             shape: id,
             queryable_columns: None,
             metered,

@@ -52,7 +52,7 @@ impl FirstPage {
             None => None,
         };
         let respond = |subscription: Subscription, handle| async move {
-            admission.await_source(&subscription, holder, grant).await?;
+            admission.await_source(&subscription, holder).await?;
             admission.earliest_offset(&subscription, grant);
             // A migration's catalog arrives before its rows, and the schema must match the rows.
             admission.serve.between_transactions().await?;

@@ -43,8 +43,8 @@ impl SmallerWindow {
                 "send it with a larger `limit`, the smaller window's `handle` and `offset`, and no `live`";
             return Err(Problem::invalid("grows_from", advice));
         };
-        // A named shape's own limit is a permission, which a smaller window's client may not have had at its offset.
-        if grant.is_some_and(|grant| grant.claims.is_some()) && shape.narrowing.is_none() {
+        // The limit of a named shape or a proxy is a permission, which the client may not have had at its offset.
+        if continuation.holder.is_some() && shape.narrowing.is_none() {
             return Err(Refusal::Refetch("other_query").into());
         }
         let smaller = Shape { window: Some(Window { limit, ..window }), ..shape.clone() };

@@ -162,7 +162,7 @@ impl Shapes {
         };
         match self.serve.subscribe(shape).await {
             Ok(it) if (it.identity(), it.incarnation()) == (handle.identity, handle.incarnation) => {
-                if let Err(refusal) = self.admission.await_source(&it, holder, None).await {
+                if let Err(refusal) = self.admission.await_source(&it, holder).await {
                     return refusal.into();
                 }
                 let start = it.head();
@@ -212,8 +212,7 @@ impl Shapes {
                 exact_from
             }
             _ => {
-                Box::pin(self.admission.await_source(subscription, continuation.holder.as_ref(), grant))
-                    .await?;
+                Box::pin(self.admission.await_source(subscription, continuation.holder.as_ref())).await?;
                 self.admission.earliest_offset(subscription, grant);
                 (handle, Position::default())
             }

@@ -127,7 +127,7 @@ impl SubsetAnswer<'_> {
             false => synced_at.is_none(),
         };
         if begins_stream {
-            admission.await_source(&subscription, holder, self.grant).await?;
+            admission.await_source(&subscription, holder).await?;
         }
         let reader = self.plan(&subscription, synced_at).await?;
         if step.is_some() {
@@ -246,10 +246,7 @@ impl SubsetAnswer<'_> {
     /// repeat the changes since its offset.
     async fn reply_to_stale_client(&self) -> Result<SubsetReply, Problem> {
         let subscription = self.shapes.serve.subscribe(self.shape).await?;
-        self.shapes
-            .admission
-            .await_source(&subscription, self.continuation.holder.as_ref(), self.grant)
-            .await?;
+        self.shapes.admission.await_source(&subscription, self.continuation.holder.as_ref()).await?;
         let reader = self.plan(&subscription, None).await?;
         let head = subscription.head().max(reader.since());
         let (client, ahead) = (self.place(), self.continuation.ahead.as_deref());

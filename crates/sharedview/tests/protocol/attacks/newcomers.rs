@@ -222,6 +222,26 @@ async fn a_stream_does_not_begin_within_its_nodes_lag() {
     }
 }
 
+/// The node has seen the token before, and cannot hear of the removal unless it asks Postgres.
+#[tokio::test]
+async fn nor_does_that_of_a_member_who_has_just_been_removed() {
+    let shapes = "shapes.docs = { table = 'docs', where = 'org IN (SELECT org FROM members WHERE person = $1)', \
+        params = [{ claim = 'sub' }] }";
+    let members = format!("{DOCS}; CREATE TABLE members (person text PRIMARY KEY, org text)");
+    let (world, _file) = world_with(shapes, &members, &FLAGS[..2]).await;
+    world.sql("ALTER SYSTEM SET wal_writer_delay = '10s'").await;
+    world.sql("SELECT pg_reload_conf()").await;
+    let eve = user(&world, json!({ "sub": "eve" }));
+    let rows = async || ids(&eve.get("/v1/shapes/docs?offset=-1").await.messages());
+    assert_eq!(rows().await, [0; 0]);
+    for _ in 0..5 {
+        world.sql("INSERT INTO members VALUES ('eve', 'acme')").await;
+        while rows().await.is_empty() {}
+        world.sql("SET synchronous_commit = off; DELETE FROM members").await;
+        assert_eq!(rows().await, [0; 0]);
+    }
+}
+
 /// A shape's own limit is a permission, and this user has had only the smallest until now.
 #[tokio::test]
 async fn a_named_window_does_not_grow_into_the_past_of_another_shape() {
@@ -241,6 +261,23 @@ async fn a_named_window_does_not_grow_into_the_past_of_another_shape() {
         statuses.push(paid.get(&format!("/v1/shapes/{larger}grows_from=1&{place}")).await.status);
     }
     assert_eq!(statuses, [409, 409]);
+}
+
+#[tokio::test]
+async fn nor_does_a_proxys_window_grow_into_the_past_of_a_larger_one() {
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS[..4]).await;
+    for way in [Way::Proxy, Way::Ticket] {
+        let member = Member::new(&world, way, "owner");
+        let place = member.get("order_by=id&limit=1&offset=-1").await.place();
+        assert_eq!(
+            member.get(&format!("order_by=id&limit=3&grows_from=1&{place}")).await.status,
+            409,
+            "{way:?}"
+        );
+    }
+    let public = format!("table=docs&order_by=id&shared_cache_secret={SECRET}");
+    let place = world.shape(&format!("{public}&limit=1&offset=-1")).await.place();
+    assert_eq!(ids(&world.shape(&format!("{public}&limit=3&grows_from=1&{place}")).await.messages()), [2, 3]);
 }
 
 /// A subscription of an epoch that has ended gives its beginning as its head. Other nodes may still be in that epoch.
