@@ -84,7 +84,7 @@ impl Admission {
         (holder, grant): (Option<&Holder>, Option<&Grant>),
     ) -> Result<Handle, Refusal> {
         let handle = match holder {
-            Some(holder) => holder.check(handle, offset, || self.serve.catalog().signed_from)?,
+            Some(holder) => holder.check(handle, offset)?,
             None => Handle { seal: None, ..handle },
         };
         if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {

@@ -20,9 +20,6 @@ const MAX_NAME_CHANGES: usize = 4096;
 pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
     match catalog_event {
         CatalogEvent::Joined(mut table) if !catalog.tables.contains_key(&table.id) => {
-            if catalog.tables.is_empty() {
-                catalog.signed_from.get_or_insert(at);
-            }
             restart(&mut table, at);
             put(catalog, table);
         }
@@ -62,7 +59,7 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
         }
         CatalogEvent::ShapesChanged(version) => catalog.change_shapes(version),
         CatalogEvent::ZoneChanged(zone) => catalog.zone = zone,
-        CatalogEvent::SigningBegan => _ = catalog.signed_from.get_or_insert(at),
+        CatalogEvent::SigningBegan => {}
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };
             if query == Table::EVERY_SHAPE {

@@ -249,7 +249,6 @@ impl Leader {
         self.background_tasks.spawn(self.leadership.clone().hasten_visible_heads());
         self.background_tasks.spawn(self.leadership.clone().abandon_unused());
         self.background_tasks.spawn(self.leadership.clone().revise_statistics());
-        self.background_tasks.spawn(self.leadership.clone().note_signing());
         self.background_tasks.spawn(self.leadership.clone().keep_time());
         self.background_tasks.spawn(self.leadership.clone().restore_shapes());
         self.phase.send_replace(Phase::Leading(self.leadership.clone()));

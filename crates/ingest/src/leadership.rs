@@ -503,14 +503,6 @@ impl Leadership {
         }
     }
 
-    /// Marks the upgrade from a build that signed no handles. It is retried until the mark is in the catalog.
-    pub async fn note_signing(self: Arc<Self>) {
-        while self.catalog().signed_from.is_none() && !self.catalog().tables.is_empty() {
-            _ = self.session.emit(Some(CatalogEvent::SigningBegan)).await;
-            sleep(Duration::from_secs(10)).await;
-        }
-    }
-
     fn unused(&self) -> Vec<ArrangementId> {
         let (mut usage, catalog) = (self.usage.lock(), self.catalog());
         let Usage { last_used, abandoning } = &mut *usage;

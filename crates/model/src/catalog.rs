@@ -22,10 +22,6 @@ pub struct Catalog {
     pub arrangements: BTreeMap<ArrangementId, (Arrangement, Position)>,
     /// The incarnations that led up to this position. It changes with the first transaction of each.
     pub lineage: Arc<Lineage>,
-    /// Where the nodes began to sign handles. An earlier build issued unsigned ones, which are good for offsets before
-    /// this. It is `None` until the first table joins, or until that build's leader has been replaced.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub signed_from: Option<Position>,
     /// The database's time zone, unless that is UTC. The engine computes in UTC, so it then refuses what depends on the zone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,

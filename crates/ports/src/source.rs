@@ -35,7 +35,7 @@ pub enum CatalogEvent {
     /// These columns are [left out](Column::is_omitted) of the log from here on.
     Omitted(Vec<ColumnId>),
     Restored(Vec<ColumnId>),
-    /// Sets [`sv_model::Catalog::signed_from`] in a catalog that an earlier build began.
+    /// It changes nothing. An earlier release wrote it, so Postgres's log may still have one.
     SigningBegan,
     ShapesChanged(ShapesVersion),
     /// Sets [`sv_model::Catalog::zone`].

@@ -51,18 +51,8 @@ impl Holder {
         Handle { seal: Some(Seal { start, user: self.user, signature }), ..handle }
     }
 
-    /// Returns the handle to go on with, if its client may read from the offset. `signed_from` is
-    /// [`sv_model::Catalog::signed_from`], and is asked for only if the handle has no seal.
-    pub fn check(
-        &self,
-        handle: Handle,
-        offset: Position,
-        signed_from: impl FnOnce() -> Option<Position>,
-    ) -> Result<Handle, Refusal> {
-        // Anybody can take a seal off, so a proxy's clients may do without one only where they may never have had one.
-        if handle.seal.is_none() && !self.has_token && signed_from().is_none_or(|from| offset < from) {
-            return Ok(self.seal(handle, offset));
-        }
+    /// Returns the handle to go on with, if its client may read from the offset.
+    pub fn check(&self, handle: Handle, offset: Position) -> Result<Handle, Refusal> {
         match offset.0 / ALIGNMENT < self.start(handle)?.0 / ALIGNMENT {
             true => Err(Refusal::Refetch("too_old")),
             false => Ok(handle),
@@ -92,22 +82,4 @@ pub fn sealed(holder: Option<&Holder>, handle: Handle, start: Position) -> Handl
 
 fn number(hash: [u8; 32]) -> u64 {
     u64::from_le_bytes(*hash.first_chunk().expect("32 bytes"))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::stream::handle;
-
-    #[test]
-    fn a_handle_of_an_earlier_build_is_good_only_behind_a_proxy_and_only_before_the_upgrade() {
-        let (cipher, shape) = (Cipher::new("secret"), Shape::default());
-        let old = handle::parse(&format!("Aw{}", "A".repeat(80))).unwrap();
-        let (proxied, upgrade) = (Holder::behind_proxy(&cipher, &shape, Some("ann")), || Some(Position(800)));
-        let sealed = proxied.check(old, Position(400), upgrade).unwrap();
-        assert_eq!(handle::parse(&handle::text(sealed)), Some(sealed));
-        assert_eq!(proxied.check(sealed, Position(1600), upgrade), Ok(sealed));
-        assert!(proxied.check(old, Position(800), upgrade).is_err());
-        assert!(Holder::of_token(&cipher, &shape, "ann").check(old, Position(400), upgrade).is_err());
-    }
 }

@@ -51,10 +51,6 @@ impl SmallerWindow {
         let check = |subscription: Subscription, handle| async move {
             let access = (continuation.holder.as_ref(), grant);
             let handle = admission.check_offset(&subscription, (handle, at), None, access).await?;
-            // Anybody can make an unsigned handle, so it is good only for going on with its own stream.
-            if handle.seal.is_some() && continuation.handle.is_some_and(|given| given.seal.is_none()) {
-                return Err(Refusal::Refetch("unknown_handle"));
-            }
             continuation.confirm(&subscription).await.map(|()| handle)
         };
         let handle = admit(&admission.serve, &smaller, &continuation.resumption(), check).await?;

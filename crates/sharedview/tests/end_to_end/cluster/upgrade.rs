@@ -1,23 +1,20 @@
 //! The last release runs under writes, all its nodes stop, and this build starts on the same data directories, log and
-//! database. Nobody may refetch but the holders of tokens, and no stored row may be read from Postgres again.
+//! database. Nobody may refetch, and no stored row may be read from Postgres again.
 //!
 //! If a change makes these tests fail, it has broken a rule of `CONTRIBUTING.md`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use jsonwebtoken::{EncodingKey, Header};
 use serde_json::json;
 use sv_checker::{Capture, Client, Query, Refetches, Transport, now};
-use sv_testbed::{
-    Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earlier_engine, engine_binary, eventually,
-};
+use sv_testbed::{Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earlier_engine, engine_binary};
 
 use super::{MORE_TEAMS, Stage, small, total};
 use crate::scene::{Processes, Scene, TEAMS, TOUCH, catch_up, visible_to};
 
-const RELEASE: &str = "2b732361";
+const RELEASE: &str = "e2cbe868";
 const FILLS: &str = r#"sharedview_store_filled_groups_total{from="source"}"#;
 /// A move and some changes, which every query below notices.
 const WRITES: &str = "
@@ -152,14 +149,12 @@ async fn so_does_a_single_process() -> Result<()> {
     Ok(())
 }
 
-/// The release signed no handles, and its catalog does not say which tables have row-level security.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_proxys_clients_go_on_and_those_with_a_token_refetch_once() -> Result<()> {
+async fn signed_handles_stay_good_and_unsigned_ones_open_nothing_private() -> Result<()> {
     const SECRET: &str = "the-secret-of-the-engine-and-of-its-tokens";
     let (postgres, file) = (database().await?, tempfile::NamedTempFile::new()?);
-    postgres.execute("ALTER TABLE tasks ENABLE ROW LEVEL SECURITY").await?;
     let mine = "shapes.mine = { table = 'tasks', where = 'id = $1', params = [{ claim = 'sub' }] }";
-    std::fs::write(&file, format!("{mine}\nshapes.all = {{ table = 'tasks' }}"))?;
+    std::fs::write(&file, mine)?;
     let options = EngineOptions { binary: Some(release().await?), ..EngineOptions::default() };
     let options =
         options.flag("--secret", SECRET).flag("--jwt-secret", SECRET).flag("--shapes", file.path().display());
@@ -176,58 +171,17 @@ async fn a_proxys_clients_go_on_and_those_with_a_token_refetch_once() -> Result<
     };
     let place = |handle: &str, offset: &str| format!("handle={handle}&offset={offset}");
     let (proxied, named) = (&*format!("shape?table=tasks&where=id=1&secret={SECRET}"), "shapes/mine?");
-    let (_, unsigned, old_offset) = get(proxied, "offset=-1").await?;
-    let (_, handle, offset) = get(named, "offset=-1").await?;
-    assert_eq!(get("shapes/all?", "offset=now").await?.0, 200);
+    let mut clients = Vec::new();
+    let public = proxied.replace("&secret", "&shared_cache_secret");
+    for (first, later, status) in [(proxied, proxied, 200), (named, named, 200), (&public, proxied, 409)] {
+        let (_, handle, offset) = get(first, "offset=-1").await?;
+        clients.push((later, place(&handle, &offset), status));
+    }
     stop(&mut engine).await?;
+    postgres.execute(WRITES).await?;
     engine.restart().await?;
-
-    assert_eq!(get(named, &place(&handle, &offset)).await?.0, 409);
-    let (_, handle, offset) = get(named, "offset=-1").await?;
-    assert_eq!(get(named, &place(&handle, &offset)).await?.0, 200);
-    let is_closed = async || {
-        postgres.execute(TOUCH).await?;
-        let (_, _, offset) = get(proxied, "offset=now").await?;
-        ensure!(
-            get(proxied, &place(&unsigned, &offset)).await?.0 == 409,
-            "an unsigned handle reads new offsets"
-        );
-        ensure!(get("shapes/all?", "offset=now").await?.0 == 400, "row-level security has not been noticed");
-        Ok(())
-    };
-    eventually("the catalog to be brought up to date", Duration::from_secs(60), is_closed).await?;
-    let (status, signed, offset) = get(proxied, &place(&unsigned, &old_offset)).await?;
-    assert_eq!((status, get(proxied, &place(&signed, &offset)).await?.0), (200, 200));
+    for (shape, place, status) in clients {
+        assert_eq!(get(shape, &place).await?.0, status, "{shape}");
+    }
     Ok(())
-}
-
-/// The newcomer needs nothing of another client's: the release's handle has no secret in it, and an offset is a number.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a newcomer read a row that was deleted before the upgrade")]
-async fn known_issue_an_unsigned_handle_reads_its_querys_past_after_the_upgrade() {
-    let past = past_by_an_unsigned_handle().await.unwrap();
-    assert!(!past.contains("salaries"), "a newcomer read a row that was deleted before the upgrade");
-}
-
-async fn past_by_an_unsigned_handle() -> Result<String> {
-    const SECRET: &str = "the-secret-of-the-engine-and-of-its-proxy";
-    let postgres = database().await?;
-    let options = EngineOptions { binary: Some(release().await?), ..EngineOptions::default() };
-    let options = options.flag("--secret", SECRET).flag("--database-url", postgres.url());
-    let mut engine = Engine::start_with(options).await?;
-    let shape = format!("{}/v1/shape?table=tasks&where=id=12&secret={SECRET}", engine.url());
-    let get = async |place: &str| {
-        anyhow::Ok(
-            reqwest::Client::builder().no_proxy().build()?.get(format!("{shape}&{place}")).send().await?,
-        )
-    };
-    let first = get("offset=now").await?;
-    let [handle, offset] = ["electric-handle", "electric-offset"].map(|name| first.headers()[name].to_str());
-    postgres.execute("UPDATE tasks SET title = 'salaries' WHERE id = 12").await?;
-    postgres.execute("DELETE FROM tasks WHERE id = 12").await?;
-    stop(&mut engine).await?;
-    engine.restart().await?;
-    // A new stream waits until the node has both changes.
-    get("offset=now").await?.error_for_status()?;
-    Ok(get(&format!("handle={}&offset={}", handle?, offset?)).await?.text().await?)
 }
