@@ -9,6 +9,16 @@ use clap::CommandFactory;
 use crate::arguments::Arguments;
 
 const PREFIX: &str = "SHAREDVIEW_";
+/// The variables that restrict, each after a word that is enough to tell that it was meant.
+const RESTRICTIONS: [(&str, &str); 7] = [
+    ("TABLE", "SHAREDVIEW_ALLOW_TABLE"),
+    ("ALLOWLIST", "SHAREDVIEW_ALLOW_TABLE"),
+    ("WHITELIST", "SHAREDVIEW_ALLOW_TABLE"),
+    ("ORIGIN", "SHAREDVIEW_CHANNEL_ORIGIN"),
+    ("ISSUER", "SHAREDVIEW_JWT_ISSUER"),
+    ("AUDIENCE", "SHAREDVIEW_JWT_AUDIENCE"),
+    ("SCAN", "SHAREDVIEW_REFUSE_SCANS"),
+];
 
 /// Refuses a variable that is nearly one of the program's, and one of the command's own that is empty. A template
 /// leaves that behind, and taking it for unset could drop a restriction too.
@@ -66,7 +76,14 @@ fn meant<'a>(name: &str, known: &'a BTreeSet<String>) -> Option<&'a str> {
             || is_made_of(&given, &words(rest))
             || is_made_of(&words(rest), &given) && is_unset()
     };
-    known.iter().map(String::as_str).filter(is_near).min_by_key(|own| slips(own))
+    let nearest = known.iter().map(String::as_str).filter(is_near).min_by_key(|own| slips(own));
+    nearest.or_else(|| unset_restriction(&given))
+}
+
+fn unset_restriction(words: &[&str]) -> Option<&'static str> {
+    let named =
+        RESTRICTIONS.iter().filter(|(sign, _)| words.iter().any(|it| it.trim_end_matches('S') == *sign));
+    named.map(|(_, own)| *own).find(|own| std::env::var_os(own).is_none())
 }
 
 /// The words after the program's name, which may have a slip or an underscore in it. There are none without that name.

@@ -2,6 +2,45 @@
 //!
 //! The second kind must be ignored. But to ignore `wher=` would send the whole table.
 
+/// What other APIs call our restrictions.
+const SYNONYMS: [(&str, &[&str]); 3] = [
+    (
+        "where",
+        &[
+            "filter",
+            "filter_by",
+            "row_filter",
+            "condition",
+            "predicate",
+            "criteria",
+            "where_clause",
+            "where_sql",
+            "sql",
+        ],
+    ),
+    (
+        "columns",
+        &[
+            "fields",
+            "cols",
+            "attributes",
+            "projection",
+            "column_names",
+            "column_list",
+            "allowed_columns",
+            "only_columns",
+            "select_columns",
+            "exclude_columns",
+        ],
+    ),
+    ("limit", &["top", "take", "max_rows", "row_limit", "max_results"]),
+];
+
+/// The restriction for which `name` is another word.
+pub fn synonym(name: &str) -> Option<&'static str> {
+    SYNONYMS.iter().find(|(_, others)| meant(name, others).is_some()).map(|(ours, _)| *ours)
+}
+
 /// Returns the one of `ours` that `name` was probably meant to be. `name` is not itself among them.
 ///
 /// Case and punctuation do not count, and nor does an index such as `[0]`. Beyond that, a longer name may have more

@@ -161,19 +161,28 @@ impl<'a> Parameters<'a> {
         }
     }
 
-    /// Refuses a parameter that is nearly one of ours, unless a named shape has declared it.
+    /// Refuses a parameter that is nearly one of ours, or is another word for one that is missing, unless a named shape has declared it.
     pub fn check_spelling(&self, is_declared: impl Fn(&str) -> bool) -> Result<(), Problem> {
         let is_read = |name: &str| {
             let is_numbered_or_part = name.starts_with("params[") || name.starts_with("subset__");
             NAMES.contains(&name) && name != "params" || is_numbered_or_part || is_declared(name)
         };
         for (name, _) in form_urlencoded::parse(self.query.as_bytes()).filter(|(name, _)| !is_read(name)) {
-            if let Some(meant) = misspellings::meant(&name, &NAMES) {
+            let missing = || misspellings::synonym(&name).filter(|ours| !self.has_restriction(ours));
+            if let Some(meant) = misspellings::meant(&name, &NAMES).or_else(missing) {
                 let spelling = if meant == "params" { "params[1]" } else { meant };
                 return Err(Problem::invalid(meant, misspellings::advice(&name, spelling)));
             }
         }
         Ok(())
+    }
+
+    fn has_restriction(&self, name: &str) -> bool {
+        match name {
+            "where" => self.filter.is_some(),
+            "columns" => self.columns.is_some() || self.queryable_columns.is_some(),
+            _ => self.limit.is_some(),
+        }
     }
 
     /// The name of the first parameter that chooses a table or columns, if the request has any.

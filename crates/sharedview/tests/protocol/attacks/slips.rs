@@ -51,6 +51,26 @@ async fn an_empty_parameter_is_not_taken_for_none() {
     }
 }
 
+#[tokio::test]
+async fn a_restriction_under_another_name_is_refused_unless_the_real_one_is_there_too() {
+    let world = World::new(TASKS, &[]).await;
+    for (others, real, meant) in [
+        ("filter filters $filter filter[owner] whereClause condition", "where=true", "where"),
+        ("fields fields[tasks] cols allowedColumns", "columns=id", "columns"),
+        ("take $top maxRows", "order_by=id&limit=9", "limit"),
+    ] {
+        for other in others.split(' ') {
+            let query = format!("table=tasks&offset=-1&{other}=x");
+            let page = world.shape(&query).await;
+            assert!(
+                page.status == 400 && page.text().contains(&format!("mean `{meant}`")),
+                "{other}: {page:?}"
+            );
+            assert_eq!(world.shape(&format!("{query}&{real}")).await.status, 200, "{other}");
+        }
+    }
+}
+
 const WITH_AND_WITHOUT_CLAIMS: &str = r#"
     shapes.all = { table = "tasks" }
     shapes.titled = { table = "tasks", where = "title = $1", params = [{ request = "title" }] }
