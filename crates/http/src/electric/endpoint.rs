@@ -33,7 +33,10 @@ const SUBSETS_ARE_OFF: &str = "subsets are off, because Electric's client can mi
     loads them. Use an eager collection, or @sharedview/client/tanstack with a narrower query. To accept that risk, \
     start the engine with --electric-subsets";
 
-/// How long after its token has expired a response that is under way may go on.
+/// A response holds nothing that was committed after its token expired. So from then on it is cut off only if its client
+/// takes none of it for this long, since a transaction that outlasts each token would otherwise never arrive.
+const EXPIRED_BODY_PATIENCE: Duration = Duration::from_secs(10);
+/// An idle response has this long to end by itself when its token expires.
 const EXPIRED_BODY_GRACE: Duration = Duration::from_secs(5);
 const MAX_POST_BYTES: usize = 256 << 10;
 
@@ -115,7 +118,9 @@ impl ShapeRequest {
             response.headers_mut().insert(TICKET, ticket);
         }
         match self.grant.take() {
-            Some(grant) => response.map(|body| body.until(grant.expiry + EXPIRED_BODY_GRACE).holding(grant)),
+            Some(grant) => response.map(|body| {
+                body.until_idle(grant.expiry + EXPIRED_BODY_GRACE, EXPIRED_BODY_PATIENCE).holding(grant)
+            }),
             None => response,
         }
     }

@@ -25,7 +25,7 @@ const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
 /// Streams a feed's changes, beginning with `first`. Between transactions the stream always ends cleanly, even
 /// on an error: the client reconnects, and the status of that request tells it what is wrong. Inside a
 /// transaction an error aborts the response. If the stream moves to other access paths, a comment names their handle.
-/// No `up-to-date` is sent for a position before `exact_from`.
+/// No `up-to-date` is sent for a position before `exact_from`. After `expiry`, it only finishes the transaction that it is in.
 ///
 /// A [relay](super::relay) may write between the pieces, so they must reach the connection unchanged.
 pub fn events(
@@ -48,8 +48,18 @@ pub fn events(
         let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
         let (mut next, mut owes_heartbeat) = (Some(first), true);
         let mut path_change = PathChange::default();
-        while let Some(chunk) = next.take() {
-            let mut rest = &chunk.events[..];
+        // The furthest transaction that it has begun while the token was good.
+        let mut begun = exact_from;
+        while let Some(mut chunk) = next.take() {
+            let is_finishing = framer.is_open() && has_expired(Instant::now());
+            if !is_finishing {
+                begun = chunk.events.last().map_or(begun, |last| begun.max(last.candidate.position));
+            }
+            let mut rest = &chunk.events[..chunk.events.partition_point(|it| it.candidate.position <= begun)];
+            let is_last = is_finishing && (rest.len() < chunk.events.len() || chunk.through >= Some(begun));
+            if is_last {
+                chunk.through = Some(begun);
+            }
             while framer.next_changes(&mut rest) {
                 if framer.has_added_a_run() {
                     feed.give_way().await;
@@ -69,6 +79,9 @@ pub fn events(
                 framer.up_to_date_with(&feed, through).await?;
                 yield encode(&mut gzip, framer.take());
                 (sent, owes_heartbeat) = (Instant::now(), false);
+            }
+            if is_last {
+                break;
             }
             let in_transaction = framer.is_open();
             let (mut wants_position, mut may_sit) = (false, !in_transaction);

@@ -3,6 +3,7 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -80,20 +81,32 @@ impl Body {
         }
     }
 
-    /// Aborts the body if it is not complete by the deadline. A body is not polled while its client does not
-    /// read, so a task of its own keeps the time, and drops what the body holds.
+    /// Aborts the body if it is not complete by the deadline.
     pub fn until(self, deadline: Instant) -> Body {
+        self.until_idle(deadline, Duration::ZERO)
+    }
+
+    /// Aborts the body once the deadline has passed, and its client has taken no piece for `patience`. A body is not
+    /// polled while its client does not read, so a task of its own keeps the time, and drops what the body holds.
+    pub fn until_idle(self, deadline: Instant, patience: Duration) -> Body {
         self.map_pieces(|pieces| {
-            let pieces = Arc::new(Mutex::new(Some(pieces)));
-            let doomed = Arc::downgrade(&pieces);
+            let state = Arc::new(Mutex::new(Some((pieces, deadline))));
+            let doomed = Arc::downgrade(&state);
             let mut timer = AbortOnDropHandle::new(tokio::spawn(async move {
-                sleep_until(deadline).await;
-                if doomed.upgrade().and_then(|pieces| pieces.lock().take()).is_some() {
+                let deadline = || doomed.upgrade()?.lock().as_ref().map(|(_, deadline)| *deadline);
+                while let Some(deadline) = deadline().filter(|deadline| *deadline > Instant::now()) {
+                    sleep_until(deadline).await;
+                }
+                if doomed.upgrade().and_then(|state| state.lock().take()).is_some() {
                     metrics::counter!("sharedview_evictions_total", "reason" => "deadline").increment(1);
                 }
             }));
-            Box::pin(stream::poll_fn(move |cx| match &mut *pieces.lock() {
-                Some(pieces) if timer.poll_unpin(cx).is_pending() => pieces.poll_next_unpin(cx),
+            Box::pin(stream::poll_fn(move |cx| match &mut *state.lock() {
+                Some((pieces, deadline)) if timer.poll_unpin(cx).is_pending() => {
+                    let piece = ready!(pieces.poll_next_unpin(cx));
+                    *deadline = (Instant::now() + patience).max(*deadline);
+                    Poll::Ready(piece)
+                }
                 _ => Poll::Ready(Some(Err(Refusal::Unavailable("the response took too long")))),
             }))
         })

@@ -130,6 +130,37 @@ async fn no_response_goes_on_for_long_after_its_token_has_expired() {
 }
 
 #[tokio::test]
+async fn a_transaction_that_is_being_read_outlasts_its_token_and_brings_no_later_one() {
+    let world = world(&[]).await;
+    let first = user(&world, json!({})).get("/v1/shapes/all?offset=now").await;
+    world.sql("UPDATE tasks SET title = repeat(title, 4)").await;
+    let changes = format!("/v1/shapes/all?{}&live=true", first.place());
+    assert_eq!(user(&world, json!({})).get(&changes).await.status, 200);
+    let expiry = get_current_timestamp() + 5;
+    let download = async |path: &str| {
+        let (mut body, mut text) = (stall(&user(&world, json!({ "exp": expiry })), path).await, Vec::new());
+        while let Some(frame) = timeout(PATIENCE, body.frame()).await.unwrap() {
+            let bytes = frame.expect("the response was cut off").into_data().unwrap();
+            text.extend_from_slice(&bytes);
+            if get_current_timestamp() < expiry + 7 {
+                tokio::time::sleep(Duration::from_micros(bytes.len() as u64)).await;
+            }
+        }
+        String::from_utf8(text).unwrap()
+    };
+    let write_after_expiry = async {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        world.sql("UPDATE tasks SET title = 'too late' WHERE id = 1").await;
+    };
+    let events = format!("{changes}&live_sse=true");
+    let (texts, ()) = tokio::join!(join_all([download(&changes), download(&events)]), write_after_expiry);
+    for text in texts {
+        assert_eq!(text.matches(r#""update""#).count(), 40_000);
+        assert!(text[text.len() - 200..].contains("up-to-date") && !text.contains("too late"));
+    }
+}
+
+#[tokio::test]
 async fn a_huge_change_is_not_copied_for_each_client() {
     let world = World::new(crate::TASKS, &["--insecure", "--lease", "1h"]).await;
     let (client, url) = (&world.client, "/v1/shape?table=tasks");
