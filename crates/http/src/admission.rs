@@ -74,21 +74,36 @@ impl Admission {
         is_current.then_some(()).ok_or_else(Refusal::overtaken)
     }
 
-    /// The checks of an offset that admission leaves out: its handle's seal, its age, and the rows that a client has read
+    /// The checks of an offset that admission leaves out: its handle's seal, its age, any lapse of access, and the rows that a client has read
     /// ahead of it. Nothing may be read at a position that a client chose without them. Returns the handle to go on with.
     pub async fn check_offset(
         &self,
         subscription: &Subscription,
-        (handle, offset): (Handle, Position),
+        (handle, place): (Handle, &Offset),
         ahead: Option<&ReadAhead>,
         (holder, grant): (Option<&Holder>, Option<&Grant>),
     ) -> Result<Handle, Refusal> {
-        let handle = match holder {
+        let (&Offset::Through(offset) | &Offset::Within(offset, _)) = place else {
+            return Err(Refusal::Refetch("unknown_handle"));
+        };
+        let mut handle = match holder {
             Some(holder) => holder.check(handle, offset)?,
             None => Handle { seal: None, ..handle },
         };
-        if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest) {
+        let is_recent = |(holder, age): (&Holder, _)| holder.was_given_within(age, handle, place);
+        if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest)
+            && !holder.zip(self.gate.access.max_offset_age()).is_some_and(is_recent)
+        {
             return Err(Refusal::Refetch("offset_age"));
+        }
+        if let Some(holder) = holder {
+            handle = match holder.lapse(handle) {
+                None => holder.prolong(handle),
+                Some(lapse) => {
+                    Box::pin(lapse.check(&self.serve, subscription, offset)).await?;
+                    holder.seal(handle, offset)
+                }
+            };
         }
         let Some(&ReadAhead { history, position }) = ahead else { return Ok(handle) };
         // A node that is behind those rows must not say that the client is up to date.

@@ -40,7 +40,18 @@ pub struct Handle {
 pub struct Seal {
     pub start: Position,
     pub user: u64,
+    /// When the stream's latest token expires, in seconds since 1970. It is zero if access does not rest on a claim.
+    pub until: u32,
     pub signature: u64,
+    pub receipt: Receipt,
+}
+
+/// Proof of when a client was given an offset that was already old. The default proves nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Receipt {
+    /// In seconds since 1970.
+    pub time: u32,
+    pub signature: u32,
 }
 
 impl Handle {

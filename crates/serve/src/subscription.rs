@@ -95,6 +95,12 @@ impl Subscription {
         self.0.find_witness(position, Purpose::Give).await
     }
 
+    /// When the last commit up to the position was made, in microseconds since 1970, unless that has been forgotten.
+    pub async fn commit_time(&self, position: Position) -> Result<Option<i64>, Refusal> {
+        let commit = self.0.front.witnesses.find_commit(self.history(), position, Purpose::Compare).await?;
+        self.0.shared.is_open().map(|()| commit.map(|commit| commit.micros))
+    }
+
     /// [`Subscription::witness`], if that needs no read.
     pub fn witness_in_memory(&self, position: Position) -> Option<Witness> {
         self.0.front.witnesses.in_memory(position)

@@ -146,11 +146,21 @@ impl Witnesses {
         position: Position,
         purpose: Purpose,
     ) -> Result<Option<Witness>, Refusal> {
+        Ok(self.find_commit(history, position, purpose).await?.map(CommitTime::witness))
+    }
+
+    /// The last commit up to the position, which [`Witnesses::find`] makes the witness from.
+    pub async fn find_commit(
+        &self,
+        history: SourceHistory,
+        position: Position,
+        purpose: Purpose,
+    ) -> Result<Option<CommitTime>, Refusal> {
         let mut refusal = Refusal::unavailable("the store is unavailable");
         let retries = async {
             loop {
                 match self.attempt(history, position, purpose).await {
-                    Ok(witness) => return Some(witness),
+                    Ok(commit) => return Some(commit),
                     Err(StoreError::TooOld) => return None,
                     Err(error) => refusal = error.into(),
                 }
@@ -165,12 +175,12 @@ impl Witnesses {
         history: SourceHistory,
         position: Position,
         purpose: Purpose,
-    ) -> Result<Witness, StoreError> {
+    ) -> Result<CommitTime, StoreError> {
         loop {
             let (starts, (at, through)) = {
                 let known = self.known.read();
                 match known.last_through(position) {
-                    Some(commit) => return Ok(commit.witness()),
+                    Some(commit) => return Ok(commit),
                     None if position > known.reached => return Err(sv_ports::Outage::Behind.into()),
                     None => (known.starts, known.to_read(position)),
                 }
@@ -190,7 +200,7 @@ impl Witnesses {
             };
             // The store's times may begin inside the block, between this position and the one that the read was for.
             match self.reads.share((starts, through, purpose), read).await? {
-                (_, Ok(block)) if let Some(commit) = block.last_through(at) => return Ok(commit.witness()),
+                (_, Ok(block)) if let Some(commit) = block.last_through(at) => return Ok(commit),
                 (read_at, Ok(_)) if read_at == at => return Err(StoreError::TooOld),
                 (read_at, Err(error)) if read_at >= at || error != StoreError::TooOld => return Err(error),
                 _ => {}

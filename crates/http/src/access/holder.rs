@@ -4,11 +4,15 @@
 //! user, the query and the position at which that client's stream began. No earlier offset is accepted with it. The key
 //! comes from the secret, so any node can check a seal. Subscriptions are shared whatever their clients' seals are.
 
+use std::time::Duration;
+
 use sv_model::Position;
 use sv_query::{Related, Shape};
-use sv_serve::{Handle, Refusal, Seal};
+use sv_serve::{Handle, Receipt, Refusal, Seal};
 
 use super::cipher::Cipher;
+use super::term::{Lapse, Term, seconds_since_1970};
+use crate::stream::offset::Offset;
 
 /// The [`Seal::user`] of a request whose proxy did not say whom it is for.
 const NOBODY: u64 = 0;
@@ -22,6 +26,8 @@ pub struct Holder {
     key: [u8; 32],
     user: u64,
     has_token: bool,
+    /// It is set if access rests on a claim that the user can lose and regain.
+    term: Option<Term>,
 }
 
 impl Holder {
@@ -42,13 +48,56 @@ impl Holder {
             cipher.sign(&("related", key, link, &shape.table, Holder::behind_proxy(cipher, shape, None).key))
         });
         let user = user.map_or(NOBODY, |user| number(cipher.sign(&("user", user))) | 1);
-        Holder { key, user, has_token: false }
+        Holder { key, user, has_token: false, term: None }
+    }
+
+    pub fn during(self, term: Option<Term>) -> Holder {
+        Holder { term, ..self }
     }
 
     /// The handle for a stream that begins at a position which the node has chosen.
     pub fn seal(&self, handle: Handle, start: Position) -> Handle {
-        let signature = self.signature(handle, start, self.user);
-        Handle { seal: Some(Seal { start, user: self.user, signature }), ..handle }
+        let until = self.term.map_or(0, |term| term.until);
+        self.signed(handle, Seal { start, user: self.user, until, signature: 0, receipt: Receipt::default() })
+    }
+
+    /// The time between the tokens that the handle's stream has shown and this one, if there is any.
+    pub fn lapse(&self, handle: Handle) -> Option<Lapse> {
+        self.term?.lapse_after(handle.seal?.until)
+    }
+
+    /// Adds this token's term to a handle that has been checked, and whose stream has had no lapse since.
+    pub fn prolong(&self, handle: Handle) -> Handle {
+        match (handle.seal, self.term) {
+            (Some(seal), Some(Term { until, .. })) if until > seal.until => {
+                self.signed(handle, Seal { until, ..seal })
+            }
+            _ => handle,
+        }
+    }
+
+    /// Notes in a sealed handle that its client is being given this offset now.
+    pub fn with_receipt(&self, handle: Handle, offset: &Offset) -> Handle {
+        let receipt = self.receipt(handle, offset, seconds_since_1970());
+        Handle { seal: handle.seal.map(|seal| Seal { receipt, ..seal }), ..handle }
+    }
+
+    pub fn was_given_within(&self, age: Duration, handle: Handle, offset: &Offset) -> bool {
+        handle.seal.is_some_and(|Seal { receipt, .. }| {
+            Duration::from_secs(seconds_since_1970().abs_diff(receipt.time).into()) < age
+                && receipt == self.receipt(handle, offset, receipt.time)
+        })
+    }
+
+    fn receipt(&self, Handle { identity, .. }: Handle, offset: &Offset, time: u32) -> Receipt {
+        let (position, page) = match offset {
+            Offset::Within(position, page) => (*position, &page.after[..]),
+            other => (other.received().position().unwrap_or_default(), &[][..]),
+        };
+        let numbers = [identity.epoch.nonce, identity.query, self.user, position.0 / ALIGNMENT, time.into()];
+        let mut hasher = blake3::Hasher::new_keyed(blake3::keyed_hash(&self.key, b"receipt").as_bytes());
+        hasher.update(numbers.map(u64::to_le_bytes).as_flattened()).update(page);
+        Receipt { time, signature: number(hasher.finalize().into()) as u32 }
     }
 
     /// Returns the handle to go on with, if its client may read from the offset.
@@ -61,17 +110,23 @@ impl Holder {
 
     /// Where the handle's stream began, if it is this holder's.
     pub fn start(&self, handle: Handle) -> Result<Position, Refusal> {
-        let is_genuine = |seal: &Seal| seal.signature == self.signature(handle, seal.start, seal.user);
+        let is_genuine = |seal: &Seal| seal.signature == self.signature(handle, *seal);
         let seal = handle.seal.filter(is_genuine).ok_or(Refusal::Refetch("unknown_handle"))?;
         // A proxy may name the user in only some of a stream's requests.
         let is_unnamed = !self.has_token && [seal.user, self.user].contains(&NOBODY);
         (seal.user == self.user || is_unnamed).then_some(seal.start).ok_or(Refusal::Refetch("other_query"))
     }
 
+    fn signed(&self, handle: Handle, seal: Seal) -> Handle {
+        Handle { seal: Some(Seal { signature: self.signature(handle, seal), ..seal }), ..handle }
+    }
+
     /// It is short, since it can be tested only by asking a node. It leaves out what changes while a stream goes on.
-    fn signature(&self, Handle { identity, .. }: Handle, start: Position, user: u64) -> u64 {
-        let signed = [identity.epoch.number.into(), identity.epoch.nonce, identity.query, start.0, user];
-        number(blake3::keyed_hash(&self.key, signed.map(u64::to_le_bytes).as_flattened()).into())
+    fn signature(&self, Handle { identity, .. }: Handle, Seal { start, user, until, .. }: Seal) -> u64 {
+        let all =
+            [identity.epoch.number.into(), identity.epoch.nonce, identity.query, start.0, user, until.into()];
+        let signed = &all.map(u64::to_le_bytes)[..all.len() - usize::from(until == 0)];
+        number(blake3::keyed_hash(&self.key, signed.as_flattened()).into())
     }
 }
 

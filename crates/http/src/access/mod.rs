@@ -17,5 +17,6 @@ mod secret;
 pub mod shapes_file;
 mod subqueries;
 mod tables;
+pub mod term;
 mod tickets;
 pub mod tokens;

@@ -132,6 +132,15 @@ impl NamedShape {
         if has_claim || *public { Permission::Named } else { Permission::NamedWithoutClaim }
     }
 
+    /// Whether a user can lose it and regain it with no trace in the log. Nobody loses their `sub`.
+    pub(crate) fn rests_on_a_claim(&self) -> bool {
+        let Definition { params, require, .. } = &self.definition;
+        let used = params
+            .iter()
+            .filter_map(|it| if let Param::Claim(claim) = it { Some(&claim.name) } else { None });
+        used.chain(require.keys()).any(|name| !["sub", "/sub"].contains(&name.as_str()))
+    }
+
     pub fn queryable_columns(&self) -> Option<String> {
         self.definition.queryable_columns.clone()
     }

@@ -21,6 +21,7 @@ use super::parameters::Parameters;
 use super::quota::{FilterHold, Limits, Quotas, ShapeId, User};
 use super::secret::{HttpSecret, LINE_ENDS};
 use super::tables::AllowedTables;
+use super::term::Term;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
 use crate::access::cipher::Cipher;
@@ -119,7 +120,11 @@ impl Access {
             name: Some(shape_name.clone()),
             ..shapes.file.requested(named, &token.claims, parameters)?
         };
-        let holder = Holder::of_token(&self.cipher, &shape, &token.user);
+        let rests_on_a_claim = |name: &str| shapes.get(name).is_none_or(|(it, _)| it.rests_on_a_claim());
+        let can_lapse =
+            rests_on_a_claim(name) || shape.relations.iter().any(|it| rests_on_a_claim(&it.link.shape));
+        let term = can_lapse.then(|| Term::of(&token.claims));
+        let holder = Holder::of_token(&self.cipher, &shape, &token.user).during(term);
         let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
         if grant.metered.is_some() || shape.narrowing.is_some() || !shape.relations.is_empty() {
             grant.filter = Some(grant.user.hold_filter(grant.shape, || shape.footprint())?);

@@ -7,7 +7,7 @@ use hyper::{StatusCode, Uri};
 use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
 use sv_serve::{
-    Admitted, ChannelShape, KeptShape, Received, Refusal, Resumption, Serve, Subscription, admit,
+    Admitted, ChannelShape, Handle, KeptShape, Received, Refusal, Resumption, Serve, Subscription, admit,
 };
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -114,10 +114,11 @@ impl Member {
         }
         let renewed =
             Member::authorize(&self.admission, caller, self.named_url.as_deref(), Some(token)).await?;
-        if (renewed.shape(), renewed.holder) != (self.shape(), self.holder) {
+        let stream = |it: &Member| (it.shape(), it.holder.map(|holder| holder.during(None)));
+        if stream(&renewed) != stream(self) {
             return Ok(Some(renewed));
         }
-        self.grant = renewed.grant;
+        (self.grant, self.holder) = (renewed.grant, renewed.holder);
         Ok(None)
     }
 }
@@ -127,6 +128,11 @@ impl ChannelShape for Member {
 
     fn note_end(&self, problem: &Problem) {
         request_log::refused(request_log::Subject::Shape(&self.shape()), problem);
+    }
+
+    /// A member ends when its token does, so it has had no lapse since it was admitted.
+    fn prolong(&self, handle: Handle) -> Handle {
+        self.holder.map_or(handle, |holder| holder.prolong(handle))
     }
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
@@ -184,7 +190,9 @@ async fn admit_once(
         admission.meter(shape, Offset::Through(offset), grant).await?;
     }
     let respond = |subscription: Subscription, handle| async move {
-        let handle = admission.check_offset(&subscription, (handle, offset), None, (holder, grant)).await?;
+        let handle = admission
+            .check_offset(&subscription, (handle, &Offset::Through(offset)), None, (holder, grant))
+            .await?;
         subscription.confirm(offset, witness).await?;
         let admitted = Admitted::new(subscription, shape, handle, offset).await?.joining_from(offset);
         match shape.window.as_ref().filter(|_| shape.relations.is_empty()) {

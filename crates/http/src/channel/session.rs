@@ -238,7 +238,7 @@ impl Session {
                 continue;
             };
             match tokens.unless_refused(Some(token), member.renew(&self.caller, token)).await {
-                Ok(None) => {}
+                Ok(None) => self.channel.prolong(id),
                 Ok(Some(other)) => self.channel.replace(id, other),
                 Err(problem) => self.end(id, problem),
             }

@@ -11,6 +11,7 @@ use sv_serve::{Handle, Refusal, Subscription, admit};
 
 use super::request::{Continuation, Mode};
 use crate::access::rules::Grant;
+use crate::access::term::LAPSED;
 use crate::admission::Admission;
 use crate::stream::framer::Dialect;
 use crate::stream::offset::Offset;
@@ -49,8 +50,13 @@ impl SmallerWindow {
         }
         let smaller = Shape { window: Some(Window { limit, ..window }), ..shape.clone() };
         let check = |subscription: Subscription, handle| async move {
+            // The smaller window's changes do not say what the larger one held meanwhile.
+            if continuation.holder.is_some_and(|holder| holder.lapse(handle).is_some()) {
+                return Err(LAPSED);
+            }
             let access = (continuation.holder.as_ref(), grant);
-            let handle = admission.check_offset(&subscription, (handle, at), None, access).await?;
+            let handle =
+                admission.check_offset(&subscription, (handle, &continuation.offset), None, access).await?;
             continuation.confirm(&subscription).await.map(|()| handle)
         };
         let handle = admit(&admission.serve, &smaller, &continuation.resumption(), check).await?;

@@ -190,8 +190,10 @@ impl Shapes {
         if ahead.is_some() {
             Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
         }
-        let handle =
-            self.admission.check_offset(subscription, (handle, offset), ahead, (holder, grant)).await?;
+        let handle = self
+            .admission
+            .check_offset(subscription, (handle, &continuation.offset), ahead, (holder, grant))
+            .await?;
         Ok((handle, ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset))))
     }
 
@@ -265,6 +267,14 @@ impl Shapes {
             Offset::Through(at) | Offset::Within(at, _) => subscription.witness(at).await?,
             _ => None,
         };
+        // A receipt is good for one offset and is renewed only by getting further. A comparison can go round for ever.
+        let is_on_its_way = !up_to_date && offset != continuation.offset && continuation.comparison.is_none();
+        if let Some(grant) = grant
+            && is_on_its_way
+            && self.admission.gate.access.max_offset_age().is_some()
+        {
+            handle = grant.holder.with_receipt(handle, &offset);
+        }
         Ok(Reply { plan: subscription.plan().clone(), handle, is_due, offset, witness, up_to_date, body })
     }
 

@@ -137,7 +137,14 @@ impl SubsetAnswer<'_> {
             let at = synced_at.unwrap_or_else(|| subscription.head());
             let handle = match synced_at {
                 Some(_) => {
-                    admission.check_offset(&subscription, (handle, at), None, (holder, self.grant)).await?
+                    admission
+                        .check_offset(
+                            &subscription,
+                            (handle, &self.continuation.offset),
+                            None,
+                            (holder, self.grant),
+                        )
+                        .await?
                 }
                 None => sealed(holder, handle, at),
             };
@@ -163,7 +170,9 @@ impl SubsetAnswer<'_> {
             return self.read(subscription, reader, head, [value(NO_START), value(offset)]).await;
         };
         let given = self.reaching_back(given, after);
-        admission.check_offset(&subscription, (given, after), ahead, (holder, self.grant)).await?;
+        admission
+            .check_offset(&subscription, (given, &Offset::Through(after)), ahead, (holder, self.grant))
+            .await?;
         self.continuation.confirm(&subscription).await?;
         let at = match step {
             Some(Step::ReadAhead(..)) => subscription.head(),
@@ -190,11 +199,12 @@ impl SubsetAnswer<'_> {
     /// A start that is some seconds back, but not before the expired handle shows that its client had this shape. That
     /// handle was issued before any of this stream's subsets was read, so its start is early enough.
     async fn rewound(&self, subscription: &Subscription, handle: Handle) -> Result<Position, Refusal> {
-        if self.continuation.holder.is_none() {
+        let Some(holder) = &self.continuation.holder else {
             return subscription.await_position_ago(self.shapes.rewind()).await;
-        }
+        };
         let head = subscription.head();
-        Ok(match self.expired_seal(handle) {
+        let is_unbroken = |seal: &Seal| holder.lapse(Handle { seal: Some(*seal), ..handle }).is_none();
+        Ok(match self.expired_seal(handle).filter(is_unbroken) {
             Some(seal) => {
                 subscription.await_position_ago(self.shapes.rewind()).await?.max(seal.start.min(head))
             }

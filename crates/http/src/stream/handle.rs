@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
 use sv_model::{Epoch, Incarnation, Position, TableId};
-use sv_serve::{Handle, Identity, Seal};
+use sv_serve::{Handle, Identity, Receipt, Seal};
 
 const FORMAT: u8 = 3;
 /// It has the same fields. A node that would take a [lifted](crate::stream::lift) offset for a true one does not know it.
@@ -14,6 +14,8 @@ const LIFTED_FORMAT: u8 = 4;
 const BYTES: usize = 61;
 /// A [`Seal`] follows the other fields. It is a multiple of three bytes, so the last character still has only two bits.
 const SEALED_BYTES: usize = BYTES + 24;
+/// Then come [`Seal::until`] and [`Seal::receipt`], unless both are zero. These are a multiple of three bytes too.
+const TIMED_BYTES: usize = SEALED_BYTES + 12;
 
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::electric::start::Start).
 const NOTE_SEPARATOR: char = '.';
@@ -69,10 +71,10 @@ pub fn parse(text: &str) -> Option<Handle> {
     let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
     // A plain handle's last character has only two bits, so it never ends like this.
     let (text, takes_upserts) = text.strip_suffix(UPSERTS).map_or((text, false), |text| (text, true));
-    let mut bytes = [0; SEALED_BYTES];
+    let mut bytes = [0; TIMED_BYTES];
     let length = BASE64_URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
     let mut bytes = &bytes[..];
-    if ![BYTES, SEALED_BYTES].contains(&length) || bytes.get_u8() != format {
+    if ![BYTES, SEALED_BYTES, TIMED_BYTES].contains(&length) || bytes.get_u8() != format {
         return None;
     }
     let identity = Identity {
@@ -83,8 +85,14 @@ pub fn parse(text: &str) -> Option<Handle> {
     };
     let incarnation = Incarnation(bytes.get_u64());
     let (table, salt, paths) = (TableId(bytes.get_u32()), bytes.get_u32(), bytes.get_u64());
-    let seal = Seal { start: Position(bytes.get_u64()), user: bytes.get_u64(), signature: bytes.get_u64() };
-    let seal = (length == SEALED_BYTES).then_some(seal);
+    let seal = Seal {
+        start: Position(bytes.get_u64()),
+        user: bytes.get_u64(),
+        signature: bytes.get_u64(),
+        until: bytes.get_u32(),
+        receipt: Receipt { time: bytes.get_u32(), signature: bytes.get_u32() },
+    };
+    let seal = (length >= SEALED_BYTES).then_some(seal);
     Some(Handle { identity, incarnation, table, salt, paths, takes_upserts, seal })
 }
 
@@ -94,7 +102,7 @@ pub fn text(handle: Handle) -> String {
 
 fn encode(format: u8, handle: Handle) -> String {
     let Identity { epoch, query, version, since } = handle.identity;
-    let mut bytes = Vec::with_capacity(SEALED_BYTES);
+    let mut bytes = Vec::with_capacity(TIMED_BYTES);
     bytes.put_u8(format);
     bytes.put_u32(epoch.number);
     for number in [epoch.nonce, query, version, since.0, handle.incarnation.0] {
@@ -105,6 +113,10 @@ fn encode(format: u8, handle: Handle) -> String {
     bytes.put_u64(handle.paths);
     for number in handle.seal.iter().flat_map(|seal| [seal.start.0, seal.user, seal.signature]) {
         bytes.put_u64(number);
+    }
+    let times = handle.seal.map(|Seal { until, receipt, .. }| [until, receipt.time, receipt.signature]);
+    for number in times.into_iter().filter(|times| *times != [0; 3]).flatten() {
+        bytes.put_u32(number);
     }
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }

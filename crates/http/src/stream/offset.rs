@@ -14,7 +14,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::{Position, SourceHistory, Witness};
-use sv_serve::{Handle, Received};
+use sv_serve::{Handle, Receipt, Received};
 
 use crate::stream::handle;
 
@@ -95,7 +95,14 @@ impl SubsetOffset {
     }
 }
 
-pub fn hash(handle: Handle) -> u64 {
+/// It leaves out the parts of a seal that a new token or another page changes.
+pub fn hash(mut handle: Handle) -> u64 {
+    if let Some(seal) = &mut handle.seal {
+        seal.receipt = Receipt::default();
+        if seal.until != 0 {
+            (seal.until, seal.signature) = (0, 0);
+        }
+    }
     let hash = blake3::hash(handle::text(handle).as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
 }

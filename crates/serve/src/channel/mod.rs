@@ -153,6 +153,13 @@ impl<S: ChannelShape> Channel<S> {
         self.wakeup.set();
     }
 
+    /// Gives the client what [`ChannelShape::prolong`] now makes of the shape's handle.
+    pub fn prolong(&mut self, id: ShapeId) {
+        let Ok(index) = self.index_of(id) else { return };
+        self.slots[index].prolong();
+        self.wakeup.set();
+    }
+
     fn index_of(&self, id: ShapeId) -> Result<usize, usize> {
         self.slots.binary_search_by_key(&id, |slot| slot.id)
     }

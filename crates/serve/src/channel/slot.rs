@@ -31,6 +31,11 @@ pub trait ChannelShape {
     /// It is called again if the subscription ends, to find either another or the reason for a refetch.
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Self::Error>>;
 
+    /// The handle with which the client is to resume, in place of one that has been admitted.
+    fn prolong(&self, handle: Handle) -> Handle {
+        handle
+    }
+
     /// The channel is about to drop the shape for this reason.
     fn note_end(&self, _: &Self::Error) {}
 }
@@ -205,6 +210,7 @@ impl<S: ChannelShape> Slot<S> {
             Source::Failed(refusal) => return Poll::Ready(Err(refusal.clone().into())),
             Source::Admission(admission) => {
                 let Admitted { handle, feed, first, earliest } = ready!(admission.poll_unpin(context))?;
+                let handle = self.shape.prolong(handle);
                 let is_new = self.handle.replace(handle) != Some(handle);
                 if self.standing == Standing::Joining {
                     self.earliest = earliest;
@@ -229,6 +235,16 @@ impl<S: ChannelShape> Slot<S> {
             },
         }
         Poll::Ready(Ok(()))
+    }
+
+    /// A handle that is being admitted is prolonged when that ends.
+    pub fn prolong(&mut self) {
+        if let Some(handle) = self.handle.filter(|_| !matches!(self.source, Source::Admission(_))) {
+            self.handle = Some(self.shape.prolong(handle));
+            if self.handle != Some(handle) && self.standing == Standing::Member {
+                self.standing = Standing::Renewed;
+            }
+        }
     }
 
     pub fn advance_path_change(&mut self, serve: &Serve, wakeup: &Arc<Wakeup>) {

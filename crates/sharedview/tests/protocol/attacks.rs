@@ -4,6 +4,7 @@ mod anonymous;
 mod channels;
 mod database;
 mod hoarding;
+mod lapses;
 mod large_frames;
 mod narrowing;
 mod newcomers;

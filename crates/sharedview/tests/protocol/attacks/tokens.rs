@@ -167,6 +167,26 @@ async fn nor_after_the_node_has_been_down_for_longer_than_that() {
     assert!(page.status == 409 && page.header("sharedview-refetch-reason") == "offset_age", "{page:?}");
 }
 
+#[tokio::test]
+async fn a_first_sync_may_outlast_that_age_for_as_long_as_it_gets_further() {
+    let shapes = "limits = { max_offset_age = '8s' }\nshapes.all = { table = 'tasks' }";
+    let flags = ["--jwt-secret", KEY, "--page-bytes", "1", "--heartbeat", "1s"];
+    let (world, _file) = world_with(shapes, &crate::many_tasks(3..=32), &flags).await;
+    let me = user(&world, json!({}));
+    let get = async |place: &str| me.get(&format!("/v1/shapes/all?{place}")).await;
+    let mut page = get("offset=-1").await;
+    let (first_place, first_offset) = (page.place(), page.header("electric-offset").to_owned());
+    while !page.text().contains(r#""update""#) {
+        world.sql("UPDATE tasks SET owner = owner + 1 WHERE id = 1").await;
+        sleep(Duration::from_millis(300)).await;
+        page = get(&page.place()).await;
+        assert_eq!(page.status, 200, "{page:?}");
+    }
+    for place in [first_place, format!("handle={}&offset={first_offset}", page.header("electric-handle"))] {
+        assert_eq!(get(&place).await.header("sharedview-refetch-reason"), "offset_age");
+    }
+}
+
 const NEWEST: &str = r#"
     [shapes.newest]
     table = "tasks"
