@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use sv_model::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
-use sv_model::{Cell, Key, KeyForm, Row, Slot};
+use sv_model::{Cell, EvalError, Key, KeyForm, Row, Slot};
 
 use crate::expr::{Comparison, Expr, Op, SelectId};
 use crate::function::Function;
@@ -287,6 +287,8 @@ fn junction(
         match result {
             Ok(Some(truth)) if truth == decisive => return result,
             Ok(Some(_)) => {}
+            // An operand that the engine could not evaluate might have been decisive.
+            Err(_) if otherwise.as_ref().is_err_and(EvalError::is_certain) => otherwise = result,
             Ok(None) | Err(_) => otherwise = otherwise.and(result),
         }
     }

@@ -204,6 +204,9 @@ pub struct Select {
     /// Whether it is a narrowed shape whose access paths may reach rows that its own filter rejects.
     #[serde(skip)]
     pub(crate) reaches_hidden_rows: bool,
+    /// Whether it is part of a named shape's filter, which may fail on some rows. It is in a digest only if it is set.
+    #[serde(skip)]
+    pub(crate) hides_failing_rows: bool,
     /// Whether a value is in the subquery's result only if two rows have it. Such a select finds out that another,
     /// which is used as one value, has too many rows. It is never `keyed`, and `reads` has the primary key.
     pub needs_two_rows: bool,
@@ -269,7 +272,8 @@ impl Select {
 
     /// Whether the whole filter is true of the row, for one subscription. It fails if that takes too much work.
     pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
-        Ok(passes(&[&self.fixed, &self.varying], (row, &self.reads), params, views)?
+        Ok(passes(&[&self.fixed, &self.varying], (row, &self.reads), params, views)
+            .or_else(|it| self.on_failure(it))?
             && self.passes_narrowing(row, params, views)?)
     }
 
@@ -282,8 +286,19 @@ impl Select {
         views: &dyn Subqueries,
     ) -> Result<bool, EvalError> {
         let varying = self.unproved.as_ref().unwrap_or(&self.varying);
-        Ok(passes(&[&self.fixed, varying], (row, &self.reads_when_reached), params, views)?
+        Ok(passes(&[&self.fixed, varying], (row, &self.reads_when_reached), params, views)
+            .or_else(|it| self.on_failure(it))?
             && self.passes_narrowing(row, params, views)?)
+    }
+
+    /// A named shape permits only the rows of which its filter is true, and an error would show that another exists.
+    /// Leaving a row out of a subquery could admit others, so that stays an error, which the outer select passes on.
+    fn on_failure(&self, error: EvalError) -> Result<bool, EvalError> {
+        match (self.hides_failing_rows && error.is_certain(), &self.term) {
+            (false, _) => Err(error),
+            (true, None) => Ok(false),
+            (true, Some(_)) => Err(EvalError("a cast or some arithmetic fails on a row of a subquery")),
+        }
     }
 }
 

@@ -46,7 +46,11 @@ pub fn plan(
     } else if let Some(refusal) = planner.refusal {
         return Err(refusal);
     }
-    let Planner { selects, tables, mut constants, nodes, mut dependencies, charges, .. } = planner;
+    let Planner { mut selects, tables, mut constants, nodes, mut dependencies, charges, .. } = planner;
+    let may_fail = |it: &Expr| it.op != Op::Narrowing && it.has(&|op| matches!(op, Op::Call(_)));
+    let hides_failing_rows =
+        query.is_named() && selects.iter().flat_map(|it| narrowing::conjuncts(&it.varying)).any(may_fail);
+    selects.iter_mut().for_each(|select| select.hides_failing_rows = hides_failing_rows);
     let charge = match charges.into_iter().max().unwrap_or_default() {
         Charge::Nothing if query.has_client_params() => Charge::Bytes,
         charge => charge,
@@ -121,6 +125,9 @@ pub fn plan(
         digest = crate::digest(&(digest, &select.timed));
     }
     let (unlabelled_digest, labels) = (digest, dependencies.ordered_labels());
+    if hides_failing_rows {
+        digest = crate::digest(&(digest, "hides failing rows"));
+    }
     if !labels.is_empty() {
         digest = crate::digest(&(digest, labels));
     }
@@ -312,6 +319,7 @@ impl Planner<'_> {
             routes: Vec::new(),
             keyed: false,
             reaches_hidden_rows: false,
+            hides_failing_rows: false,
             needs_two_rows,
             reads: reads.into_iter().collect(),
             output,

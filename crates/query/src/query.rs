@@ -286,6 +286,10 @@ impl Query {
         self.0.max_constant_bytes
     }
 
+    pub(crate) fn is_named(&self) -> bool {
+        matches!(self.0.permission, Permission::Named | Permission::NamedWithoutClaim)
+    }
+
     pub(crate) fn has_client_params(&self) -> bool {
         self.0.has_client_params
     }

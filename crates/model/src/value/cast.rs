@@ -5,6 +5,9 @@ use super::time::{self, DAY};
 use super::{Allowance, Evaluated, MISTYPED, OUT_OF_RANGE, Ty, Value, numeric};
 use crate::EvalError;
 
+pub(super) const INTEGER_OUT_OF_RANGE: EvalError = EvalError("integer out of range");
+pub(super) const OTHER_JSON_TYPE: EvalError = EvalError("the jsonb value cannot be cast to that type");
+
 /// Whether [`apply`] does what Postgres would for every value.
 pub fn is_supported(from: &Ty, to: &Ty) -> bool {
     match (from, to) {
@@ -67,7 +70,7 @@ pub fn integer(ty: &Ty, value: i128) -> Evaluated<Value<'static>> {
         Ty::Int4 => i32::try_from(value).map(i64::from),
         _ => i64::try_from(value),
     };
-    fitted.map(Value::Int).map_err(|_| EvalError("integer out of range"))
+    fitted.map(Value::Int).map_err(|_| INTEGER_OUT_OF_RANGE)
 }
 
 fn from_float(value: f64, from: &Ty, to: &Ty, allowance: &Allowance) -> Evaluated<Value<'static>> {
@@ -102,6 +105,6 @@ fn from_json(text: &str, to: &Ty, allowance: &Allowance) -> Evaluated<Value<'sta
         _ if is_number && to.is_number() => {
             apply(Value::Numeric(text.into()), &Ty::Numeric, to, allowance).map(Value::owned)
         }
-        _ => Err(EvalError("the jsonb value cannot be cast to that type")),
+        _ => Err(OTHER_JSON_TYPE),
     }
 }

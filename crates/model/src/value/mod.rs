@@ -31,6 +31,8 @@ use crate::EvalError;
 pub type Evaluated<T> = Result<T, EvalError>;
 
 pub const INVALID: EvalError = EvalError("invalid or unsupported input syntax");
+/// Unlike [`INVALID`], it is never a form that only Postgres can read.
+const BAD_SYNTAX: EvalError = EvalError("invalid input syntax");
 pub const OUT_OF_RANGE: EvalError = EvalError("value out of range");
 pub const DIVISION_BY_ZERO: EvalError = EvalError("division by zero");
 /// Binding makes this impossible. It is an error and not a panic, so that a bug would cost only one query.
@@ -76,12 +78,16 @@ impl<'a> Value<'a> {
     pub fn input(ty: &Ty, text: &str, allowance: &Allowance) -> Evaluated<Value<'static>> {
         allowance.spend(Allowance::ITEM + text.len())?;
         let trimmed = text.trim_ascii();
+        let of_number =
+            |error| if error == INVALID && !may_be_a_rare_number(trimmed) { BAD_SYNTAX } else { error };
         Ok(match ty {
             Ty::Bool => Value::Bool(input_bool(trimmed)?),
-            Ty::Int2 | Ty::Int4 | Ty::Int8 => cast::integer(ty, trimmed.parse().map_err(|_| INVALID)?)?,
-            Ty::Numeric => Value::Numeric(numeric::input(trimmed, allowance)?.into()),
-            Ty::Float4 | Ty::Float8 => input_float(ty, trimmed)?,
-            Ty::Uuid => Value::Text(input_uuid(text).ok_or(INVALID)?.into()),
+            Ty::Int2 | Ty::Int4 | Ty::Int8 => {
+                cast::integer(ty, trimmed.parse().map_err(|_| of_number(INVALID))?)?
+            }
+            Ty::Numeric => Value::Numeric(numeric::input(trimmed, allowance).map_err(of_number)?.into()),
+            Ty::Float4 | Ty::Float8 => input_float(ty, trimmed).map_err(of_number)?,
+            Ty::Uuid => Value::Text(input_uuid(text).ok_or(BAD_SYNTAX)?.into()),
             Ty::Jsonb => Value::Text(json::normalise(text, json::Numbers::AsWritten, allowance)?.into()),
             Ty::Enum(ty) if !ty.labels.iter().any(|label| label == text) => {
                 return Err(EvalError("the enum has no such label"));
@@ -175,6 +181,13 @@ impl<'a> Value<'a> {
     }
 }
 
+impl EvalError {
+    /// Whether the expression has no value in Postgres either. Any other error may be a limit of the engine's.
+    pub fn is_certain(&self) -> bool {
+        [BAD_SYNTAX, DIVISION_BY_ZERO, cast::INTEGER_OUT_OF_RANGE, cast::OTHER_JSON_TYPE].contains(self)
+    }
+}
+
 impl From<Option<bool>> for Value<'_> {
     fn from(truth: Option<bool>) -> Self {
         truth.map_or(Value::Null, Value::Bool)
@@ -186,8 +199,19 @@ fn input_bool(text: &str) -> Evaluated<bool> {
     let starts = |words: [&str; 4]| words.iter().any(|word| word.starts_with(&text));
     match (starts(["true", "yes", "on", "1"]), starts(["false", "no", "off", "0"])) {
         (yes, no) if yes != no => Ok(yes),
-        _ => Err(INVALID),
+        _ => Err(BAD_SYNTAX),
     }
+}
+
+/// Some versions of Postgres read `0xff`, `1_000`, `1e 5` or `nan(1)` as numbers, and skip a vertical tab.
+fn may_be_a_rare_number(text: &str) -> bool {
+    let text = text.trim_start_matches(['+', '-']).to_ascii_lowercase();
+    let starts_as_one = text.starts_with(|it: char| it.is_ascii_digit() || it == '.');
+    ["0x", "0o", "0b", "nan"].iter().any(|prefix| text.starts_with(prefix))
+        || starts_as_one
+            && text.chars().all(|it| it.is_ascii_digit() || it.is_whitespace() || "_.e+-".contains(it))
+            && text.contains(['_', 'e'])
+        || text.contains('\x0b')
 }
 
 fn input_float(ty: &Ty, text: &str) -> Evaluated<Value<'static>> {

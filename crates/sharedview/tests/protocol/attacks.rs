@@ -3,6 +3,7 @@
 mod anonymous;
 mod channels;
 mod database;
+mod hidden_rows;
 mod hoarding;
 mod lapses;
 mod large_frames;
