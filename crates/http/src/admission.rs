@@ -101,7 +101,7 @@ impl Admission {
                 None => holder.prolong(handle),
                 Some(lapse) => {
                     Box::pin(lapse.check(&self.serve, subscription, offset)).await?;
-                    holder.seal(handle, offset)
+                    holder.seal_across_lapse(handle, offset)
                 }
             };
         }

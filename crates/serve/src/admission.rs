@@ -42,6 +42,8 @@ pub struct Seal {
     pub user: u64,
     /// When the stream's latest token expires, in seconds since 1970. It is zero if access does not rest on a claim.
     pub until: u32,
+    /// Whether there has been a time since the start for which none of the stream's tokens vouches.
+    pub has_lapsed: bool,
     pub signature: u64,
     pub receipt: Receipt,
 }

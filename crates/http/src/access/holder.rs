@@ -57,8 +57,17 @@ impl Holder {
 
     /// The handle for a stream that begins at a position which the node has chosen.
     pub fn seal(&self, handle: Handle, start: Position) -> Handle {
+        self.signed(handle, self.unsigned_seal(start))
+    }
+
+    /// The handle for a stream that may go on from the offset in spite of a [`Lapse`].
+    pub fn seal_across_lapse(&self, handle: Handle, offset: Position) -> Handle {
+        self.signed(handle, Seal { has_lapsed: true, ..self.unsigned_seal(offset) })
+    }
+
+    fn unsigned_seal(&self, start: Position) -> Seal {
         let until = self.term.map_or(0, |term| term.until);
-        self.signed(handle, Seal { start, user: self.user, until, signature: 0, receipt: Receipt::default() })
+        Seal { start, user: self.user, until, has_lapsed: false, signature: 0, receipt: Receipt::default() }
     }
 
     /// The time between the tokens that the handle's stream has shown and this one, if there is any.
@@ -122,10 +131,11 @@ impl Holder {
     }
 
     /// It is short, since it can be tested only by asking a node. It leaves out what changes while a stream goes on.
-    fn signature(&self, Handle { identity, .. }: Handle, Seal { start, user, until, .. }: Seal) -> u64 {
-        let all =
-            [identity.epoch.number.into(), identity.epoch.nonce, identity.query, start.0, user, until.into()];
-        let signed = &all.map(u64::to_le_bytes)[..all.len() - usize::from(until == 0)];
+    fn signature(&self, Handle { identity, .. }: Handle, seal: Seal) -> u64 {
+        let Seal { start, user, until, has_lapsed, .. } = seal;
+        let term = u64::from(until) << 1 | u64::from(has_lapsed);
+        let all = [identity.epoch.number.into(), identity.epoch.nonce, identity.query, start.0, user, term];
+        let signed = &all.map(u64::to_le_bytes)[..all.len() - usize::from(term == 0)];
         number(blake3::keyed_hash(&self.key, signed.as_flattened()).into())
     }
 }

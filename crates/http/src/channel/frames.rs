@@ -97,7 +97,10 @@ impl ShapeEntry {
         }
         // A channel's positions are the true ones, so those of a lifted shape would go back.
         if handle::lift(&self.handle) != 0 {
-            return Err(Problem::Refetch("restored", handle.map(|handle| handle.after([Some(handle)]))));
+            return Err(Problem::Refetch(
+                "restored",
+                handle.map(|handle| handle.after([Some(handle)]).into()),
+            ));
         }
         let expired_handle = self.expired_handle.as_deref().and_then(handle::parse);
         Ok(Resumption { received: offset.received(), handle, expired_handle })

@@ -51,7 +51,9 @@ impl SmallerWindow {
         let smaller = Shape { window: Some(Window { limit, ..window }), ..shape.clone() };
         let check = |subscription: Subscription, handle| async move {
             // The smaller window's changes do not say what the larger one held meanwhile.
-            if continuation.holder.is_some_and(|holder| holder.lapse(handle).is_some()) {
+            if continuation.holder.is_some_and(|holder| holder.lapse(handle).is_some())
+                || handle.seal.is_some_and(|seal| seal.has_lapsed)
+            {
                 return Err(LAPSED);
             }
             let access = (continuation.holder.as_ref(), grant);

@@ -142,7 +142,7 @@ impl Shapes {
         match (Problem::from(rejection), seen) {
             (Problem::Refetch(reason, Some(handle)), Some(seen)) => {
                 let lift = former.or_over(seen, self.serve.status().frontier);
-                Problem::RefetchWith(Some(reason), lift.handle_text(handle))
+                Problem::RefetchWith(Some(reason), lift.handle_text(*handle))
             }
             (problem, _) => problem,
         }

@@ -14,8 +14,8 @@ const LIFTED_FORMAT: u8 = 4;
 const BYTES: usize = 61;
 /// A [`Seal`] follows the other fields. It is a multiple of three bytes, so the last character still has only two bits.
 const SEALED_BYTES: usize = BYTES + 24;
-/// Then come [`Seal::until`] and [`Seal::receipt`], unless both are zero. These are a multiple of three bytes too.
-const TIMED_BYTES: usize = SEALED_BYTES + 12;
+/// Then come the seal's other fields, unless all are zero. These are a multiple of three bytes too.
+const TIMED_BYTES: usize = SEALED_BYTES + 15;
 
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::electric::start::Start).
 const NOTE_SEPARATOR: char = '.';
@@ -91,6 +91,7 @@ pub fn parse(text: &str) -> Option<Handle> {
         signature: bytes.get_u64(),
         until: bytes.get_u32(),
         receipt: Receipt { time: bytes.get_u32(), signature: bytes.get_u32() },
+        has_lapsed: bytes.get_uint(3) != 0,
     };
     let seal = (length >= SEALED_BYTES).then_some(seal);
     Some(Handle { identity, incarnation, table, salt, paths, takes_upserts, seal })
@@ -114,9 +115,11 @@ fn encode(format: u8, handle: Handle) -> String {
     for number in handle.seal.iter().flat_map(|seal| [seal.start.0, seal.user, seal.signature]) {
         bytes.put_u64(number);
     }
-    let times = handle.seal.map(|Seal { until, receipt, .. }| [until, receipt.time, receipt.signature]);
-    for number in times.into_iter().filter(|times| *times != [0; 3]).flatten() {
-        bytes.put_u32(number);
+    if let Some(seal) = handle.seal.filter(|seal| seal.until != 0 || seal.receipt != Receipt::default()) {
+        for number in [seal.until, seal.receipt.time, seal.receipt.signature] {
+            bytes.put_u32(number);
+        }
+        bytes.put_uint(seal.has_lapsed.into(), 3);
     }
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }

@@ -16,7 +16,7 @@ pub enum Problem {
     /// A 400, with the parameter at fault and what to change.
     Invalid(&'static str, String),
     /// A 409, with the reason and the handle to start again with.
-    Refetch(&'static str, Option<Handle>),
+    Refetch(&'static str, Option<Box<Handle>>),
     /// A 409 whose handle has a note for the client's next request. Without a reason, it is only for giving that note.
     RefetchWith(Option<&'static str>, String),
     /// A 503. The client should try again, on any node.
@@ -35,7 +35,9 @@ impl Problem {
 
     pub fn into_response(self) -> Response {
         let (status, body) = match self {
-            Problem::Refetch(reason, handle) => return must_refetch(Some(reason), handle.map(handle::text)),
+            Problem::Refetch(reason, handle) => {
+                return must_refetch(Some(reason), handle.map(|it| handle::text(*it)));
+            }
             Problem::RefetchWith(reason, handle) => return must_refetch(reason, Some(handle)),
             Problem::Invalid(parameter, message) => (
                 StatusCode::BAD_REQUEST,
@@ -106,7 +108,7 @@ impl From<Refusal> for Problem {
 impl From<Rejection> for Problem {
     fn from(Rejection { refusal, next_handle }: Rejection) -> Problem {
         match refusal {
-            Refusal::Refetch(reason) => Problem::Refetch(reason, next_handle),
+            Refusal::Refetch(reason) => Problem::Refetch(reason, next_handle.map(Box::new)),
             refusal => refusal.into(),
         }
     }

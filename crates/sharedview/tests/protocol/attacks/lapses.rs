@@ -74,8 +74,12 @@ async fn a_stream_resumes_after_a_lapse_unless_something_existed_only_then() {
             format!("/v1/shapes/docs?handle={}&offset={meanwhile}_0", pages[0].header("electric-handle"));
         assert_eq!(returned.get(&forged).await.status, 409);
         assert!(!returned.get(&format!("{forged}&subset__where=true")).await.text().contains("complaint"));
-        let larger = format!("/v1/shapes/docs?order_by=id&limit=3&grows_from=1&{}", pages[6].place());
-        assert_eq!(returned.get(&larger).await.status, 409);
+        let resumed = returned.get(&format!("{}&{}", cases[6].0, pages[6].place())).await;
+        for handle in [&pages[6], &resumed].map(|page| page.header("electric-handle")) {
+            let place = format!("handle={handle}&offset={}", pages[6].header("electric-offset"));
+            let larger = format!("/v1/shapes/docs?order_by=id&limit=3&grows_from=1&{place}");
+            assert_eq!(returned.get(&larger).await.status, 409);
+        }
         let open = json!({ "type": "open", "token": token, "shapes": [entry(0, &cases[0].0, &pages[0])] });
         let ended = Channel::open(&world.client, Transport::WebSocket, &[open]).await.end_of(0).await;
         assert_eq!(ended["headers"]["sharedview-refetch-reason"], "access_lapsed");
