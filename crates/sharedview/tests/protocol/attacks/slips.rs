@@ -114,6 +114,24 @@ async fn row_security_ends_a_shape_with_no_claim_and_disturbs_no_other() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "a swap of names opened a hidden column")]
+async fn known_issue_a_shape_follows_names_that_a_migration_swaps() {
+    let shapes = "shapes.titles = { table = 'tasks', columns = 'id,title' }";
+    let (world, _file) =
+        world_with(shapes, "ALTER TABLE tasks ADD notes text DEFAULT 'private'", &["--jwt-secret", KEY])
+            .await;
+    world.sql("ALTER TABLE tasks RENAME title TO old_title; ALTER TABLE tasks RENAME notes TO title").await;
+    let me = user(&world, json!({}));
+    let answer = async || {
+        let page = me.get("/v1/shapes/titles?offset=-1").await;
+        ensure!(![409, 503].contains(&page.status));
+        Ok(page)
+    };
+    let page = eventually("an answer", PATIENCE, answer).await.unwrap();
+    assert!(!page.text().contains("private"), "a swap of names opened a hidden column");
+}
+
+#[tokio::test]
 async fn a_new_column_does_not_capture_a_name_in_a_named_shape_or_a_proxys() {
     let filter = "EXISTS (SELECT FROM shares WHERE shared_by = owner AND reader = $1)";
     let shapes =

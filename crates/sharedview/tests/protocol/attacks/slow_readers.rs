@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use sv_testbed::eventually;
 use tokio::time::timeout;
 
-use super::{KEY, SECRET, user, world_with};
+use super::{KEY, SECRET, signed, user, world_with};
 use crate::channel::entry;
 use crate::client::{Client, PATIENCE};
 use crate::{World, ids, many_tasks};
@@ -158,6 +158,22 @@ async fn a_transaction_that_is_being_read_outlasts_its_token_and_brings_no_later
         assert_eq!(text.matches(r#""update""#).count(), 40_000);
         assert!(text[text.len() - 200..].contains("up-to-date") && !text.contains("too late"));
     }
+}
+
+/// Its token cannot be renewed, and the next request begins the transaction again.
+#[tokio::test]
+#[should_panic(expected = "the transaction was cut off with its token")]
+async fn known_issue_on_a_channel_by_post_no_transaction_outlasts_its_token() {
+    let world = world(&[]).await;
+    let first = user(&world, json!({})).get("/v1/shapes/all?offset=now").await;
+    world.sql("UPDATE tasks SET title = repeat(title, 4)").await;
+    let token = signed(KEY.as_bytes(), json!({ "exp": get_current_timestamp() + 4 }));
+    let open = json!({ "type": "open", "token": token, "shapes": [entry(0, "/v1/shapes/all", &first)] });
+    let response = world.client.open("POST", "/v1/channel", &open.to_string()).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let body = timeout(PATIENCE, response.into_body().collect()).await.unwrap().unwrap().to_bytes();
+    let updates = String::from_utf8_lossy(&body).matches(r#""update""#).count();
+    assert!(updates == 40_000, "the transaction was cut off with its token");
 }
 
 #[tokio::test]
