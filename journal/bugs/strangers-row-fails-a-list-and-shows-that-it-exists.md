@@ -1,0 +1,30 @@
+# A stranger's row failed a list, and showed that it exists
+
+A model's review of the known issues at `e2cbe868` found this. Its script is `admitted/strangers-row-fails-a-list-and-shows-that-it-exists`.
+
+## How it showed
+
+A named shape had the filter `author = $1 OR (meta ->> 'level')::int <= 3`, and another user's note had the level `top`. A lookup of that note's id got a 400, and so did its issue with its notes.
+
+## Cause
+
+Any error in a filter ended the query, even if the filter was a permission.
+
+## Fix
+
+A named shape permits the rows of which its own filter is true. A row on which that has no value is now hidden. This covers the errors that Postgres is sure to raise too: a division by zero, an integer's overflow, and a failed cast to a number, a boolean or a uuid. A client's filter, and a proxy's, still fail.
+
+`AND` and `OR` used to report their first error. They now prefer one that is not certain, since that operand might have admitted the row. A subquery that has yet to be loaded is such an error.
+
+## Cost
+
+An operator no longer hears of such a row through a 400, and nothing logs it.
+
+## What is left
+
+- If only the engine fails, as on `0xff` or a date that is not in ISO form, Postgres might admit the row. Hiding it would be a wrong answer, so the 400 stays.
+- Leaving a failing row out of a subquery would admit more rows under `NOT IN`, so that stays a 400 too.
+
+## Tests
+
+[`hidden_rows.rs`](../../crates/sharedview/tests/protocol/attacks/hidden_rows.rs) has them, and the first of those cases as an expected failure.
