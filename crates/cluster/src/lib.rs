@@ -7,6 +7,7 @@
 
 mod charges;
 mod commit_times;
+mod links;
 mod member_list;
 mod merge;
 pub mod net;
@@ -30,8 +31,9 @@ use sv_ports::{Health, NodeId, Outage, Peers, Priority, Shard};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+pub use links::{Bus, Links};
 pub use node::{ClusterNode, LocalIngester};
-pub use relief::{Offers, Punctuality, Relief};
+pub use relief::{Consent, Offers, Punctuality, Relief};
 pub use roster::{Placement, Roster, ShardHolders};
 pub use twins::until_displaced;
 use wire::{Announcement, NodeReply, NodeRequest};

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::member_list::{MemberList, entry};
 use crate::roster::ABSENT;
 use crate::wire::{ANNOUNCE_EVERY, Announcement, NodeReply, NodeRequest, Secret, ShardStatus};
-use crate::{Roster, ShardHolders, charges};
+use crate::{Links, Roster, ShardHolders, charges};
 
 /// How often the node checks for something new to announce, such as a change of leader or of shards.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -39,7 +39,8 @@ pub struct ClusterNode {
     store: Option<Arc<dyn StoreCopy>>,
     relay: Option<Arc<dyn Relay>>,
     copies: Option<u8>,
-    roster: Arc<Roster>,
+    links: Option<Arc<Links>>,
+    pub(crate) roster: Arc<Roster>,
     leaving: AtomicBool,
     /// Since when the store's disk has been full or broken.
     failed_at: Mutex<Option<Instant>>,
@@ -62,6 +63,7 @@ impl ClusterNode {
             store,
             relay: None,
             copies: None,
+            links: None,
             roster,
             leaving: AtomicBool::new(false),
             failed_at: Mutex::default(),
@@ -71,6 +73,10 @@ impl ClusterNode {
 
     pub fn with_relay(self, relay: Option<Arc<dyn Relay>>) -> ClusterNode {
         ClusterNode { relay, ..self }
+    }
+
+    pub fn with_links(self, links: Arc<Links>) -> ClusterNode {
+        ClusterNode { links: Some(links), ..self }
     }
 
     /// Asks for this many copies of each shard, if this is a store node. The greatest number that any asks for holds.
@@ -205,6 +211,10 @@ impl ClusterNode {
                 NodeReply::Silent(status.frontier.map(|_| status.silent))
             }
             (NodeRequest::Silence, None, _) => NodeReply::Silent(Some(self.roster.is_quiet())),
+            (NodeRequest::Hears, ..) if let Some(links) = &self.links => NodeReply::Hears(links.heard()),
+            (NodeRequest::Reaches(id), ..) if let Some(links) = &self.links => {
+                NodeReply::Reaches(links.reaches(id).await)
+            }
             (NodeRequest::StoreHealth, Some(store), _) => NodeReply::Health(store.health().await),
             (NodeRequest::IngestHealth, _, Ok(ingest)) => NodeReply::Health(ingest.health().await),
             (NodeRequest::Join(table), _, Ok(ingest)) => position(ingest.join(table).await),

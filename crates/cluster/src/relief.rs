@@ -3,6 +3,8 @@
 //! Each node that is on time offers to take clients. A late node asks for an offer before each share that it gives up, and
 //! a node agrees to only one share at a time. So nobody moves while all are late, and many late nodes cannot swamp the few
 //! that are not. Nodes that are on time send no messages.
+//!
+//! No node knows the load balancer. So one that has had no new client lately agrees only to a few shares, on trial.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -18,14 +20,29 @@ const ROUND: Duration = Duration::from_millis(500);
 const MOST_SHARES_AT_ONCE: u32 = 8;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The clients of a share have arrived within this long, if they can.
+const ARRIVAL_TIME: Duration = Duration::from_secs(5);
+const TRIAL_SHARES: u32 = 4;
+/// The pause after a trial that brought nobody. It doubles with each.
+const TRIAL_PAUSE: Duration = Duration::from_secs(30);
+const MOST_DOUBLINGS: u32 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Consent {
+    Withheld = 0,
+    Given = 1,
+    /// It is for one share, however many rounds the late node has missed.
+    OnTrial = 2,
+}
+
 /// The way to the other nodes that have this one's role.
 #[async_trait]
 pub trait Offers: Send + Sync {
     /// Answers other nodes until it is dropped. `agrees` says whether this one takes a share now.
-    async fn offer(&self, agrees: &mut (dyn FnMut() -> bool + Send)) -> Infallible;
+    async fn offer(&self, agrees: &mut (dyn FnMut() -> Consent + Send)) -> Infallible;
 
     /// Asks any one node that is offering. It is `None` if there is none.
-    async fn ask(&self) -> Option<bool>;
+    async fn ask(&self) -> Option<Consent>;
 }
 
 #[derive(Clone, Copy)]
@@ -33,6 +50,55 @@ pub struct Punctuality {
     /// How far the node is behind the leading ingester.
     pub lag: Duration,
     pub is_healthy: bool,
+    /// When a client last asked it for a query.
+    pub last_arrival: Option<Instant>,
+}
+
+/// What a node that is on time has agreed to.
+#[derive(Default)]
+struct Consents {
+    last: Option<Instant>,
+    last_arrival: Option<Instant>,
+    /// How many have been on trial since then.
+    trials: u32,
+    /// Whether a consent has ever been followed by a client.
+    is_proven: bool,
+}
+
+impl Consents {
+    fn note(&mut self, arrival: Option<Instant>) {
+        if std::mem::replace(&mut self.last_arrival, arrival) != arrival {
+            self.is_proven |= self.is_within(ARRIVAL_TIME);
+            self.trials = 0;
+        }
+    }
+
+    fn is_within(&self, time: Duration) -> bool {
+        self.last.is_some_and(|last| last.elapsed() < time)
+    }
+
+    fn is_pausing(&self) -> bool {
+        self.trials > 0
+            && self.trials.is_multiple_of(TRIAL_SHARES)
+            && self.is_within(TRIAL_PAUSE * (1 << (self.trials / TRIAL_SHARES - 1).min(MOST_DOUBLINGS)))
+    }
+
+    /// Its very offer would take the late nodes out of the load balancer, for nothing.
+    fn is_out_of_reach(&self) -> bool {
+        !self.is_proven && self.is_pausing() && !self.is_within(ARRIVAL_TIME)
+    }
+
+    fn answer(&mut self) -> Consent {
+        if self.is_within(ROUND * 4 / 5) || self.is_pausing() {
+            return Consent::Withheld;
+        }
+        self.last = Some(Instant::now());
+        if self.last_arrival.is_some_and(|at| at.elapsed() < ARRIVAL_TIME) {
+            return Consent::Given;
+        }
+        self.trials += 1;
+        Consent::OnTrial
+    }
 }
 
 #[derive(Default)]
@@ -56,13 +122,13 @@ impl Relief {
     }
 
     pub async fn run(&self, offers: &dyn Offers, own: impl Fn() -> Punctuality) -> Infallible {
-        let can_help = || matches!(own(), Punctuality { lag, is_healthy: true } if lag < ON_TIME);
-        let mut next_share = Instant::now();
-        let mut agrees = move || {
-            let agrees = Instant::now() >= next_share;
-            next_share = if agrees { Instant::now() + ROUND * 4 / 5 } else { next_share };
-            agrees
+        let consents = Mutex::new(Consents::default());
+        let can_help = || {
+            let (Punctuality { lag, is_healthy, last_arrival }, mut consents) = (own(), consents.lock());
+            consents.note(last_arrival);
+            is_healthy && lag < ON_TIME && !consents.is_out_of_reach()
         };
+        let mut agrees = || consents.lock().answer();
         loop {
             let stays_able = async {
                 while can_help() {
@@ -91,7 +157,11 @@ impl Relief {
             let rounds = (elapsed.div_duration_f32(ROUND) as u32).clamp(1, MOST_SHARES_AT_ONCE);
             let mut decision = self.0.lock();
             decision.is_outdone = answer.is_some();
-            decision.shares_due += if is_stuck && answer == Some(true) { rounds as usize } else { 0 };
+            decision.shares_due += match answer.filter(|_| is_stuck) {
+                Some(Consent::Given) => rounds as usize,
+                Some(Consent::OnTrial) => 1,
+                Some(Consent::Withheld) | None => 0,
+            };
         }
         self.0.lock().is_outdone = false;
     }

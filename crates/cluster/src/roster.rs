@@ -44,6 +44,8 @@ struct RosterState {
     /// NATS or a pause of this process makes no other node seem silent.
     clock: Duration,
     last_heard: Option<Instant>,
+    /// When an announcement last came that was signed with another secret.
+    last_stranger: Option<Instant>,
     nodes: BTreeMap<NodeId, RosterEntry>,
     /// The member list as it was last read.
     listed: Option<BTreeSet<NodeId>>,
@@ -285,6 +287,30 @@ impl Roster {
     /// The node, and whether it has gone silent.
     pub fn member(&self, id: NodeId) -> Option<(MemberInfo, bool)> {
         self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.liveness >= Liveness::Quiet))
+    }
+
+    pub(crate) fn note_stranger(&self) {
+        self.state.lock().last_stranger = Some(Instant::now());
+    }
+
+    /// Whether some node is announcing itself with another peer secret.
+    pub fn hears_strangers(&self) -> bool {
+        self.state.lock().last_stranger.is_some_and(|heard| heard.elapsed() < ABSENT)
+    }
+
+    pub(crate) fn members(&self) -> Vec<MemberInfo> {
+        self.state.lock().nodes.values().map(|node| node.member.clone()).collect()
+    }
+
+    /// The nodes whose announcements are arriving.
+    pub(crate) fn awake(&self) -> Vec<MemberInfo> {
+        let (is_quiet, state) = (self.is_quiet(), self.state.lock());
+        let awake = state.nodes.values().filter(|node| !is_quiet && node.liveness < Liveness::Quiet);
+        awake.map(|node| node.member.clone()).collect()
+    }
+
+    pub(crate) fn is_suspected(&self, id: NodeId) -> bool {
+        self.state.lock().nodes.get(&id).is_some_and(|node| node.liveness == Liveness::Suspected)
     }
 
     /// Every store node. Silent ones are included, since it may be this node that is cut off from their

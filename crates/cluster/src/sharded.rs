@@ -126,6 +126,29 @@ impl Store for Cluster {
     }
 }
 
+impl Cluster {
+    /// Has an outage if some shard's holders announce themselves, but none of them works for this node. Those that are
+    /// silent are soon replaced. Unless the caller `is_in_doubt`, nobody is asked before a call to one has failed.
+    pub async fn health_of_shards(&self, is_in_doubt: bool) -> Health {
+        let mut stores = self.roster.awake();
+        stores.retain(|member| member.shards.is_some());
+        if !is_in_doubt && !stores.iter().any(|member| self.roster.is_suspected(member.id)) {
+            return Health::default();
+        }
+        let ask = async |member: MemberInfo| {
+            Some((member.id, self.ask_health(&member, NodeRequest::StoreHealth).await.outage?))
+        };
+        let outages = BTreeMap::from_iter(join_all(stores.into_iter().map(ask)).await.into_iter().flatten());
+        let placement = self.roster.placement();
+        let lacking = Shard::all().map(|shard| placement.of(shard)).find_map(|shard| {
+            let awake = shard.holders[..shard.awake].iter();
+            awake.map(|member| outages.get(&member.id)).collect::<Option<Vec<_>>>()?.pop()
+        });
+        let outage = lacking.map(|cause| Outage::Peer(format!("some shards have no working copy: {cause}")));
+        Health { outage, ..Health::default() }
+    }
+}
+
 /// Splits the read among the store nodes, and merges their pages.
 async fn read_page(cluster: &Cluster, read: Read, may_fill: bool) -> Result<Page, StoreError> {
     let mut shards = Shards::new();

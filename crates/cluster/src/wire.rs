@@ -64,6 +64,10 @@ pub enum NodeRequest {
     },
     /// Its replies go on for as long as the edge's session lasts.
     FollowRelay,
+    /// Asks which nodes' announcements are reaching the node.
+    Hears,
+    /// Asks the node to call that one.
+    Reaches(NodeId),
 }
 
 impl NodeRequest {
@@ -104,6 +108,8 @@ impl NodeRequest {
             // Clients are waiting, and a peer that is slow to say what it has is passed over.
             NodeRequest::Copy { .. }
             | NodeRequest::Silence
+            | NodeRequest::Hears
+            | NodeRequest::Reaches(_)
             | NodeRequest::Head
             | NodeRequest::Snapshot
             | NodeRequest::ConfirmedHead => Priority::Move,
@@ -138,6 +144,10 @@ pub enum NodeReply {
     /// Bytes to charge to a read's tab.
     Charge(u64),
     Relay(Bytes),
+    /// It is `None` unless the node reaches the saved log.
+    Hears(Option<Vec<NodeId>>),
+    /// It is `None` if the node does not know that one.
+    Reaches(Option<bool>),
 }
 
 /// What a node that takes calls tells everyone about itself, twice a second.

@@ -244,7 +244,7 @@ impl Election {
         let mut silence = Duration::ZERO;
         let mut patience = self.draw_patience();
         let mut note_at = Some(keepalives + SETTLED_KEEPALIVES);
-        let mut holder = None;
+        let (mut holder, mut held_since) = (None, Instant::now());
         loop {
             let polled_at = Instant::now();
             match self.source.open(false).await {
@@ -263,7 +263,7 @@ impl Election {
             // Another standby may have taken over unheard, and the last holder's silence says nothing about it.
             let walsender = self.source.held_stream().map(|stream| stream.walsender);
             if std::mem::replace(&mut holder, walsender) != walsender {
-                silence = Duration::ZERO;
+                (silence, held_since) = (Duration::ZERO, Instant::now());
             }
             // A poll is slower on busy cores, where the wait can least afford to grow. But a standby that was
             // itself paused must not blame the leader for it.
@@ -283,6 +283,13 @@ impl Election {
                 self.slow_leader.note_eviction();
                 match self.source.open(true).await {
                     Err(IngestError::NotLeader) => {}
+                    opened => return Ok(opened?),
+                }
+            } else if self.is_leader_unreachable(held_since) {
+                tracing::warn!("most nodes can call this one, and not the leader: evicting it");
+                counter!("sharedview_ingest_evictions_total").increment(1);
+                match self.source.open(true).await {
+                    Err(IngestError::NotLeader) => held_since = Instant::now(),
                     opened => return Ok(opened?),
                 }
             } else if self.log.keepalives_heard() != keepalives {
@@ -321,6 +328,16 @@ impl Election {
             && self.is_holders_database(&saved)
             && self.slow_leader.condemns(stream, (saved.broadcast, read_at), period)
             && read_at.elapsed() < 2 * TAIL_REFRESH_INTERVAL
+    }
+
+    /// What was found of the last holder says nothing about one that has only just taken the slot.
+    fn is_leader_unreachable(&self, held_since: Instant) -> bool {
+        held_since.elapsed() >= self.config.evict_after
+            && self.config.majority.as_ref().is_some_and(|majority| majority.reaches_only_standby())
+            && self
+                .remembered_tail()
+                .and_then(|tail| tail.saved)
+                .is_some_and(|it| self.is_holders_database(&it))
     }
 
     fn is_holders_database(&self, saved: &SavedLog) -> bool {

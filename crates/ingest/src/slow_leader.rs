@@ -3,8 +3,9 @@
 //! Taking the slot over makes Postgres decode its recent WAL again. So a standby does that only if another ingester could
 //! do better, which takes all of these:
 //!
-//! - The log is late, and the backlog is not shrinking. A leader that is catching up is left to do so.
-//! - The log still advances. A standstill is a large transaction or a lock, which the next leader would start on afresh.
+//! - The log is late, and is getting no less so. A leader that is catching up is left to do so.
+//! - No one standstill accounts for that. It may be a large transaction or a lock, which the next leader would start on
+//!   afresh. So a period ends only when the log advances, however long that takes.
 //! - The walsender has time to spare, so Postgres is not what limits the stream.
 
 use std::time::Duration;
@@ -15,7 +16,6 @@ use tokio::time::Instant;
 
 /// Changes are promised within this long.
 const LATE: Duration = Duration::from_secs(2);
-const STANDSTILL: Duration = Duration::from_secs(3);
 /// The leader must lose ground in this many periods in a row, so that one large transaction cannot account for it.
 const STRIKES: u32 = 2;
 /// A slow leader's successor is left alone for this long, doubled for each other that has lately been replaced. Every
@@ -39,8 +39,9 @@ pub struct SlowLeaderWatch {
 struct Watched {
     walsender: u64,
     heads: HeadAges,
+    /// The age of what came before this is unknown.
+    first_head: Position,
     frontier: Position,
-    advanced_at: Instant,
     period: Option<Period>,
 }
 
@@ -48,6 +49,8 @@ struct Watched {
 struct Period {
     began: Instant,
     backlog_bytes: u64,
+    /// How late the log was, if that is known. Between bursts of writes it grows while the backlog shrinks.
+    lag: Option<Duration>,
     polls: u32,
     idle_polls: u32,
     /// In how many periods before this one the leader lost ground.
@@ -73,24 +76,27 @@ impl SlowLeaderWatch {
             self.note_eviction();
         }
         let new =
-            || Watched { walsender, heads: HeadAges::default(), frontier, advanced_at: now, period: None };
+            || Watched { walsender, heads: HeadAges::default(), first_head: head, frontier, period: None };
         let leader = self.leader.get_or_insert_with(new);
         leader.heads.note(head);
-        if std::mem::replace(&mut leader.frontier, frontier) != frontier {
-            leader.advanced_at = now;
-        }
-        if leader.heads.lag(frontier, known_at) < LATE || now - leader.advanced_at > STANDSTILL {
+        let has_advanced = std::mem::replace(&mut leader.frontier, frontier) != frontier;
+        let lag = leader.heads.lag(frontier, known_at);
+        if lag < LATE {
             leader.period = None;
             return false;
         }
         let backlog_bytes = head.0.saturating_sub(frontier.0);
-        let next = |strikes| Period { began: now, backlog_bytes, polls: 0, idle_polls: 0, strikes };
+        let known_lag = (frontier >= leader.first_head).then_some(lag);
+        let next =
+            |strikes| Period { began: now, backlog_bytes, lag: known_lag, polls: 0, idle_polls: 0, strikes };
         let current = leader.period.get_or_insert(next(0));
         (current.polls, current.idle_polls) = (current.polls + 1, current.idle_polls + u32::from(is_idle));
-        if now - current.began < period {
+        if now - current.began < period || !has_advanced {
             return false;
         }
-        let is_to_blame = backlog_bytes >= current.backlog_bytes && 3 * current.idle_polls >= current.polls;
+        let has_lost_ground =
+            current.lag.map_or(backlog_bytes >= current.backlog_bytes, |before| lag >= before);
+        let is_to_blame = has_lost_ground && 3 * current.idle_polls >= current.polls;
         *current = next(if is_to_blame { current.strikes + 1 } else { 0 });
         self.last_strike = is_to_blame.then_some(now).or(self.last_strike);
         current.strikes >= STRIKES && self.not_before.is_none_or(|time| now >= time)

@@ -7,13 +7,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use async_nats::connection::State;
 use async_nats::{
     Client, ClientError, ConnectErrorKind, ConnectOptions, Event, ReconnectToServer, Server, ServerAddr,
 };
+use bytes::Bytes;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
+use serde_json::Value;
 use sv_log::BatchLog;
 use sv_ports::Register;
+use tokio::time::timeout;
 
 use crate::network::NatsNetwork;
 use crate::stream::StreamRecords;
@@ -21,6 +26,7 @@ use crate::stream::StreamRecords;
 /// The third unanswered ping in a row moves the client to another server.
 const PING_INTERVAL: Duration = Duration::from_millis(400);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The size of the member list's stream, which keeps older versions too. One version may take a 32nd of it, which
 /// is enough for about 1,000 store nodes.
 const MEMBER_LIST_BYTES: u64 = 4 << 20;
@@ -181,6 +187,31 @@ impl Nats {
     /// Why the client cannot connect at the moment, such as a password or a certificate that is no longer accepted.
     pub fn connection_error(&self) -> Option<String> {
         self.last_error.lock().clone()
+    }
+
+    /// Whether the server that leads the saved log answers. It is `None` if even the client's own server does not, or if
+    /// there is no other.
+    pub async fn reaches_log(&self) -> Option<bool> {
+        if self.client.connection_state() != State::Connected || self.client.server_info().cluster.is_none() {
+            return None;
+        }
+        let echo = async {
+            let inbox = self.client.new_inbox();
+            let mut echoes = self.client.subscribe(inbox.clone()).await.ok()?;
+            self.client.publish(inbox, Bytes::new()).await.ok()?;
+            echoes.next().await
+        };
+        let ask = self.client.request(format!("$JS.API.STREAM.INFO.{}_log", self.prefix), Bytes::new());
+        let info = timeout(PROBE_TIMEOUT, ask).await;
+        let info = info.ok().and_then(|reply| serde_json::from_slice::<Value>(&reply.ok()?.payload).ok());
+        // A replica that has lost its leader answers too, but names none.
+        let is_led = info.is_some_and(|info| info["cluster"]["leader"].is_string());
+        (is_led || matches!(timeout(PROBE_TIMEOUT / 4, echo).await, Ok(Some(_)))).then_some(is_led)
+    }
+
+    /// Moves the client to the next server.
+    pub async fn change_server(&self) {
+        _ = self.client.force_reconnect().await;
     }
 
     pub fn client(&self) -> Client {

@@ -171,10 +171,15 @@ pub struct LogEnd {
 /// How often a standby calls [`LogWriter::refresh_tail`].
 pub const TAIL_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Tells an ingester that cannot read the saved log whether it is the one that is cut off.
+/// Tells an ingester whether it or the leader is the one that is cut off.
 pub trait Majority: std::fmt::Debug + Send + Sync + 'static {
     /// Whether this node still hears at least half of the nodes that it heard at that time.
     fn is_heard(&self, since: Instant) -> bool;
+
+    /// Whether most of the other nodes have just said that they can call this node, and not the leader.
+    fn reaches_only_standby(&self) -> bool {
+        false
+    }
 }
 
 #[async_trait]

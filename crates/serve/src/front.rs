@@ -3,8 +3,8 @@
 //! It sees no rows and no engine. A serve node's driver keeps it up to date, and so do an edge's links.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -63,6 +63,10 @@ pub(crate) struct Front {
     due: Frontier,
     /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
     pub awaited: Frontier,
+    /// Whether the process fails its health check.
+    pub is_failing: AtomicBool,
+    /// Whether a query has been asked for since this was last cleared.
+    pub has_arrival: AtomicBool,
     pub commits: Mutex<Commits>,
     pub outboxes: Outboxes,
     pub hearing: Hearing,
@@ -103,6 +107,8 @@ impl Front {
             at_ticks: Default::default(),
             due: Frontier::default(),
             awaited: Frontier::default(),
+            is_failing: AtomicBool::new(false),
+            has_arrival: AtomicBool::new(false),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
             shapes_judge: Default::default(),

@@ -76,7 +76,12 @@ impl Lag {
         self.exceeded_by((self.sample.len() / 4).max(FEW))
     }
 
-    /// The same if they have yet to be given what the engine has already taken in, and otherwise zero.
+    /// The lag of most of the subscriptions, if they are many, whatever they are waiting for.
+    pub fn of_most(&self) -> Duration {
+        self.exceeded_by((self.sample.len() / 2).max(FEW))
+    }
+
+    /// [`Lag::of_many`] if they have yet to be given what the engine has already taken in, and otherwise zero.
     pub(crate) fn of_many_in_engine(&self) -> Duration {
         if self.behind_frontier > (self.sample.len() / 4).max(FEW) { self.of_many() } else { Duration::ZERO }
     }

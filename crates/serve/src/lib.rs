@@ -74,6 +74,7 @@ pub use admission::{Handle, Receipt, Received, Rejection, Resumption, Seal, admi
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;
+pub use edge::Supply;
 pub use feed::Feed;
 pub use front::PROMISED_DELAY;
 pub use kept_shape::KeptShape;

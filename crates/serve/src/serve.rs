@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 
 use crate::client::Client;
 use crate::config::Config;
-use crate::edge::Edge;
+use crate::edge::{Edge, Supply};
 use crate::front::Front;
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
@@ -144,6 +144,21 @@ impl Serve {
     /// Says so, if the clients of even one subscription have been waiting for their changes for several seconds.
     pub fn stall(&self) -> Option<Stall> {
         self.lag()?.stall
+    }
+
+    /// Takes the verdict of the process's health check, which is passed on to the edges.
+    pub fn note_verdict(&self, is_healthy: bool) {
+        self.front.is_failing.store(!is_healthy, Relaxed);
+    }
+
+    /// How an edge's serve nodes are doing. A serve node has none.
+    pub fn supply(&self) -> Option<Supply> {
+        if let Source::Edge(edge) = &self.source { Some(edge.supply()) } else { None }
+    }
+
+    /// Whether a client has asked for a query since the last call.
+    pub fn take_arrival(&self) -> bool {
+        self.front.has_arrival.swap(false, Relaxed)
     }
 
     /// Takes a position that the source has, for as long as the log reaches this node late, and then `None`. The node cannot
@@ -288,6 +303,7 @@ impl Serve {
         if let Paths::Best = paths {
             self.health()?;
         }
+        self.front.has_arrival.store(true, Relaxed);
         self.front.refuse_withdrawn(shape)?;
         let known = match &self.source {
             Source::Engine(..) => self.front.registry.read().find_on(name_of(shape), &paths),

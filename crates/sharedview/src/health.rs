@@ -3,6 +3,9 @@
 //! A node notices by itself that the log has gone silent. It cannot see the cause, nor a failure that leaves the
 //! log's heartbeats flowing, such as a replication stream that dies at the same transaction every time. So it
 //! also asks the leading ingester and the store, wherever they run.
+//!
+//! An *obstacle* stops only some of a node's work: it cannot call the leader, or any copy of some shards. Every node may
+//! have the same one. So it fails the check only once it holds up a client, or if another node is free of it.
 
 mod delay;
 
@@ -11,12 +14,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use sv_cluster::net::NatsOffers;
-use sv_cluster::{Punctuality, Relief, Roster};
+use sv_cluster::net::{Dialer, NatsOffers};
+use sv_cluster::{Cluster, Links, Punctuality, Relief, Roster};
 use sv_ingest::{Ingester, Status};
 use sv_jetstream::Nats;
 use sv_log::BatchLog;
 use sv_ports::{Health, Ingest, Log, Outage, Store, StoreCopy};
+use sv_serve::Supply;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::delay::Delay;
@@ -27,9 +31,15 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// An outage elsewhere fails the health check once it has lasted this long. A failover is over sooner, and must
 /// not take every node out of the load balancer.
 const TOLERANCE: Duration = Duration::from_secs(5);
+/// A stall has lasted for 5 s already, so its obstacle need only be more than a lost call.
+const OBSTACLE_TOLERANCE: Duration = Duration::from_secs(3);
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(50);
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 const OUTDONE: &str = "this node is behind the others, and is giving up its clients";
+const UNSUPPLIED: &str = "every serve node fails its health check";
+const UNREACHED: &str = "no other node can call this one: check its --peer-advertise, and any firewall";
+const STRANGERS: &str = "some nodes have another peer secret: give all the same --peer-secret. Without that flag, \
+    a change of --secret or --database-url changes the peer secret, and needs all nodes restarted together";
 
 pub struct HealthCheck {
     roles: Roles,
@@ -38,6 +48,7 @@ pub struct HealthCheck {
     ingest: Mutex<Report>,
     store: Mutex<Report>,
     own_store: Mutex<Report>,
+    shards: Mutex<Report>,
     delay: Mutex<Delay>,
     pub relief: Relief,
     /// Whether the store role has had all that was committed before this process started.
@@ -48,6 +59,9 @@ pub struct HealthCheck {
 pub struct ClusterView {
     pub roster: Arc<Roster>,
     pub nats: Nats,
+    pub peers: Arc<Cluster>,
+    pub dialer: Arc<Dialer>,
+    pub links: Arc<Links>,
 }
 
 /// Another role's latest answer.
@@ -87,6 +101,7 @@ impl HealthCheck {
             ingest: ingest_report,
             store: store_report,
             own_store,
+            shards: Mutex::default(),
             delay: Mutex::default(),
             relief: Relief::default(),
             has_store_caught_up: AtomicBool::new(false),
@@ -108,13 +123,21 @@ impl HealthCheck {
                 Some(_) => store.health().await,
                 None => ask_own_store().await,
             };
+            let ask_shards = async || match (&this.cluster, &this.roles.serve) {
+                (Some(cluster), Some((serve, _))) => {
+                    cluster.peers.health_of_shards(serve.stall().is_some()).await
+                }
+                _ => Health::default(),
+            };
             tokio::join!(
+                poll(&this.shards, ask_shards),
                 poll(&this.ingest, ask_ingest),
                 poll(&this.store, ask_store),
                 poll(&this.own_store, ask_own_store),
                 this.watch_store_catch_up(&*ingest),
                 this.watch_delay(),
                 this.trade_clients(),
+                this.tell_edges(),
                 this.log_changes(),
             )
         });
@@ -124,9 +147,10 @@ impl HealthCheck {
     /// `Ok` with any warnings, or `Err` with the reason. Both are for the operator.
     pub fn verdict(&self) -> Result<Vec<String>, String> {
         let (ingest, store) = (self.ingest.lock().clone(), self.store.lock().clone());
+        let shards = self.shards.lock().clone();
         let own_status = self.roles.ingester.as_ref().map(|ingester| ingester.status());
 
-        // If only the way to the ingester is broken, the log's silence will tell whether that matters.
+        // If only the way to the ingester is broken, that is an obstacle.
         let is_ingest_down = ingest.has_lasted() && !matches!(ingest.health.outage, Some(Outage::Peer(_)));
         let own_failure = match own_status {
             Some(Status::Failing(outage)) => Some(outage),
@@ -134,18 +158,41 @@ impl HealthCheck {
         };
         let symptom = self.symptom();
         if symptom.is_none() && !is_ingest_down && !store.has_lasted() {
-            let lasting = [&ingest, &*self.own_store.lock()]
+            let lasting = [&ingest, &*self.own_store.lock(), &shards]
                 .map(|it| it.health.outage.clone().filter(|_| it.has_lasted()));
             let minor = lasting.into_iter().chain([own_failure, self.log.outage()]).flatten();
             let warnings = minor.chain(ingest.health.warnings).map(|outage| outage.to_string());
             let stall = self.roles.serve.as_ref().and_then(|(serve, _)| serve.stall());
             let lateness = [self.delay.lock().warning(), stall.map(|stall| stall.to_string())];
-            return Ok(distinct(warnings.chain(lateness.into_iter().flatten())));
+            return Ok(distinct(warnings.chain(lateness.into_iter().flatten()).chain(self.broken_links())));
         }
         // From the source downstream, since the first is the likeliest cause of the rest.
-        let causes = [own_failure, ingest.health.outage, self.log.outage(), store.health.outage];
+        let causes =
+            [own_failure, ingest.health.outage, self.log.outage(), store.health.outage, shards.health.outage];
         let causes = causes.into_iter().flatten().map(|outage| outage.to_string());
-        Err(distinct(self.nats_failure().into_iter().chain(causes).chain(symptom)).join("; "))
+        let strangers =
+            self.cluster.iter().filter(|it| it.roster.hears_strangers()).map(|_| STRANGERS.into());
+        Err(distinct(self.nats_failure().into_iter().chain(causes).chain(symptom).chain(strangers))
+            .join("; "))
+    }
+
+    /// For how long this node has had an obstacle.
+    fn obstructed_for(&self) -> Duration {
+        let ingest = self.ingest.lock().clone();
+        let leader = ingest.failing_since.filter(|_| matches!(ingest.health.outage, Some(Outage::Peer(_))));
+        let since = leader.into_iter().chain(self.shards.lock().failing_since).min();
+        since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    fn unreached(&self) -> Option<String> {
+        self.cluster.as_ref()?.links.is_unreached().then(|| UNREACHED.into())
+    }
+
+    fn broken_links(&self) -> impl Iterator<Item = String> {
+        let addresses = self.cluster.iter().flat_map(|cluster| cluster.dialer.broken_links());
+        addresses
+            .map(|it| format!("this node reaches {it} only through another node"))
+            .chain(self.unreached())
     }
 
     /// What this node sees for itself. A node that can serve is healthy whatever its other roles are doing, since
@@ -158,7 +205,16 @@ impl HealthCheck {
             let overload = serve.overload().map(|overload| overload.to_string());
             let refusal = overload.or_else(|| serve.health().err().map(|refusal| refusal.to_string()));
             let outdone = self.relief.is_outdone().then(|| OUTDONE.into());
-            return refusal.or(outdone).or(lacks_shards.then(|| "waiting for store nodes".into()));
+            let stall = serve
+                .stall()
+                .filter(|_| self.obstructed_for() >= OBSTACLE_TOLERANCE)
+                .map(|stall| stall.to_string());
+            let unsupplied = (serve.supply() == Some(Supply::Failed)).then(|| UNSUPPLIED.into());
+            let undelivered = stall.or(unsupplied).or(self.delay.lock().of_edge());
+            return refusal
+                .or(undelivered)
+                .or(outdone)
+                .or(lacks_shards.then(|| "waiting for store nodes".into()));
         }
         match self.settled_ingester().map(Ingester::status) {
             Some(Status::Failing(outage)) => Some(outage.to_string()),
@@ -168,6 +224,7 @@ impl HealthCheck {
             }
             _ => self
                 .nats_failure()
+                .or(self.unreached())
                 .or(self.is_catching_up().then(|| "catching up with the database".into()))
                 .or(self.delay.lock().of_leader().filter(|_| self.is_ingest_only())),
         }
@@ -209,6 +266,8 @@ impl HealthCheck {
             if let Some(((serve, _), frontier)) = self.roles.serve.as_ref().zip(served) {
                 let is_held_up = progress.is_none() && matches!(outage, Some(Outage::Delayed(_)));
                 serve.await_source(self.delay.lock().awaited(frontier, is_held_up));
+                let supply = serve.supply();
+                self.delay.lock().note_supply(supply);
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -220,11 +279,28 @@ impl HealthCheck {
         };
         let offers =
             NatsOffers::new(nats.client(), nats.prefix(), if serve.is_edge() { "edge" } else { "serve" });
+        let last_arrival = Mutex::new(None);
         let own = || {
-            let lag = serve.lag().unwrap_or_default().of_node().max(self.delay.lock().behind_leader);
-            Punctuality { lag, is_healthy: self.verdict().is_ok() }
+            if serve.take_arrival() {
+                *last_arrival.lock() = Some(Instant::now());
+            }
+            let (engine, behind_leader) = (serve.lag().unwrap_or_default(), self.delay.lock().behind_leader);
+            // Those who wait for a locked table would wait as long on any node.
+            let is_locked =
+                self.ingest.lock().health.warnings.iter().any(|it| matches!(it, Outage::TableLocked(_)));
+            let of_clients = if is_locked { Duration::ZERO } else { engine.of_most() };
+            let lag = engine.of_node().max(behind_leader).max(of_clients).max(self.obstructed_for());
+            Punctuality { lag, is_healthy: self.verdict().is_ok(), last_arrival: *last_arrival.lock() }
         };
         self.relief.run(&offers, own).await;
+    }
+
+    async fn tell_edges(&self) {
+        let (Some((serve, _)), Some(_)) = (&self.roles.serve, &self.cluster) else { return };
+        loop {
+            serve.note_verdict(self.verdict().is_ok());
+            sleep(POLL_INTERVAL / 2).await;
+        }
     }
 
     fn is_ingest_only(&self) -> bool {

@@ -20,7 +20,7 @@ use crate::arguments::{ServeArguments, check_secret_length};
 use crate::cluster::{self, Membership, Role};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
-use crate::roles::Roles;
+use crate::roles::{Roles, serve_config};
 use crate::shapes::keeper::{self, Keeper};
 use crate::{data_directory, dev, environment, process, standby, status, telemetry};
 
@@ -198,6 +198,8 @@ impl Node {
     async fn start(&self, arguments: &ServeArguments, taken: Option<&DirectoryLock>) -> Result<()> {
         let running = match taken {
             Some(lock) => {
+                // A mistake in a flag must end this process before it says that it could take over.
+                serve_config(arguments)?;
                 standby::wait_for_directory(lock, &arguments.source.config()?, &self.before_start).await?;
                 self.shapes.iter().for_each(|shapes| shapes.take_over());
                 standby::inherit(async || Running::start(arguments).await).await?

@@ -14,15 +14,16 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use sv_ports::{NodeId, Priority};
 
+use super::detours::Detours;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
 use crate::wire::{MAX_REPLY_BYTES, NodeReply, NodeRequest, frame};
-use crate::{Announcement, PeerTransport, Replies, Unreachable};
+use crate::{Announcement, PeerTransport, Replies, Roster, Unreachable};
 
 /// A peer that has calls outstanding is pinged after this much silence.
 const PING_AFTER: Duration = Duration::from_millis(150);
 /// How long a peer may take over each step of connecting, or to answer a ping. Bulk work gets longer, because more is
 /// wasted by giving up on it.
-const URGENT_PATIENCE: Duration = Duration::from_millis(600);
+pub(super) const URGENT_PATIENCE: Duration = Duration::from_millis(600);
 const BULK_PATIENCE: Duration = Duration::from_secs(3);
 /// An edge turns to another serve node by itself, and much sooner. Ending its session would only make it take all its
 /// subscriptions again after a pause.
@@ -41,24 +42,40 @@ struct Route {
 pub struct Dialer {
     credentials: Credentials,
     connections: Arc<Mutex<HashMap<Route, PeerConnection>>>,
+    detours: Option<Arc<Detours>>,
 }
 
 impl Dialer {
     pub fn new(credentials: Credentials) -> Dialer {
-        Dialer { credentials, connections: Arc::default() }
+        Dialer { credentials, connections: Arc::default(), detours: None }
+    }
+
+    /// Has it go round a broken link, through another of the roster's nodes.
+    pub fn with_detours(self, roster: Arc<Roster>) -> Dialer {
+        Dialer { detours: Some(Arc::new(Detours::new(self.credentials.clone(), roster))), ..self }
+    }
+
+    /// The addresses of the nodes that it reaches only through another.
+    pub fn broken_links(&self) -> Vec<String> {
+        self.detours.iter().flat_map(|detours| detours.in_use()).collect()
     }
 
     /// A task owns each connection, and takes it out of the map when it ends.
     fn connect(&self, route: Route) -> PeerConnection {
         let (credentials, connections) = (self.credentials.clone(), self.connections.clone());
         let (opened, connection) = tokio::sync::oneshot::channel();
+        let detours = self.detours.clone();
         tokio::spawn(async move {
             let patience = route.patience;
             let open = async {
-                let socket = credentials
-                    .dial(&route.address, route.id, patience)
-                    .await
-                    .map_err(|error| error.to_string())?;
+                let socket = if let Some(detours) = &detours
+                    && let Some(socket) = detours.dial(&route.address, route.id, patience).await
+                {
+                    socket
+                } else {
+                    credentials.dial(&route.address, route.id, patience).await
+                };
+                let socket = socket.map_err(|error| error.to_string())?;
                 let mut builder = Builder::new(TokioExecutor::new());
                 builder.timer(TokioTimer::new()).keep_alive_interval(PING_AFTER).keep_alive_timeout(patience);
                 builder.initial_stream_window_size(CALL_WINDOW_BYTES).max_frame_size(HTTP2_FRAME_BYTES);
@@ -66,14 +83,21 @@ impl Dialer {
                 builder.max_local_error_reset_streams(None).max_concurrent_reset_streams(4096);
                 builder.handshake(TokioIo::new(socket)).await.map_err(describe)
             };
-            match open.await {
+            let has_failed = match open.await {
                 Ok((sender, running)) => {
                     opened.send(Ok(sender)).ok();
-                    running.await.ok();
+                    running.await.is_err()
                 }
-                Err(reason) => drop(opened.send(Err(reason))),
-            }
+                Err(reason) => {
+                    opened.send(Err(reason)).ok();
+                    true
+                }
+            };
             connections.lock().remove(&route);
+            if let Some(detours) = detours.filter(|_| has_failed) {
+                // Calls that are under way keep their connections.
+                detours.mend(route.id, || connections.lock().retain(|other, _| other.id != route.id)).await;
+            }
         });
         connection.unwrap_or_else(|_| Err("this node is stopping".to_owned())).boxed().shared()
     }

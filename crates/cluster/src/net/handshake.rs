@@ -75,8 +75,17 @@ impl PeerTls {
     }
 }
 
-async fn within<T>(patience: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+pub(super) async fn within<T>(
+    patience: Duration,
+    step: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
     timeout(patience, step).await.map_err(|_| Error::new(ErrorKind::TimedOut, "connecting timed out"))?
+}
+
+pub(super) async fn connect(address: &str, patience: Duration) -> io::Result<TcpStream> {
+    let tcp = within(patience, TcpStream::connect(address)).await?;
+    tcp.set_nodelay(true)?;
+    Ok(tcp)
 }
 
 fn hung_up(guess: &str) -> Error {
@@ -113,8 +122,17 @@ impl Credentials {
         expected: NodeId,
         patience: Duration,
     ) -> io::Result<(Box<dyn PeerSocket>, Hello)> {
-        let tcp = within(patience, TcpStream::connect(address)).await?;
-        tcp.set_nodelay(true)?;
+        self.introduce(connect(address, patience).await?, address, expected, patience).await
+    }
+
+    /// The caller's side of the handshake, over any connection to that address.
+    pub(super) async fn introduce(
+        &self,
+        tcp: impl PeerSocket + 'static,
+        address: &str,
+        expected: NodeId,
+        patience: Duration,
+    ) -> io::Result<(Box<dyn PeerSocket>, Hello)> {
         let (mut socket, binding): (Box<dyn PeerSocket>, _) = match &self.tls {
             None => (Box::new(tcp), Binding::default()),
             Some(tls) => {

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::detours;
 use super::handshake::PeerSocket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
 use crate::wire::{MAX_FRAME_BYTES, MAX_REPLY_BYTES, NodeReply, NodeRequest, WireError, frame, frame_within};
@@ -130,11 +131,18 @@ async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>, rooms: Room
     let service = service_fn(move |call: hyper::Request<Incoming>| {
         let (node, rooms) = (node.clone(), rooms.clone());
         async move {
-            let request =
-                pin!(messages(call.into_body(), MAX_FRAME_BYTES)).next().await.ok_or("the call is empty")?;
-            let frames = match request {
-                Ok(request) => frames(node, request, rooms),
-                Err(reason) => stream::iter([frame(&NodeReply::Unreadable(reason))]).boxed(),
+            let frames = if call.method() == hyper::Method::CONNECT {
+                tokio::spawn(detours::carry(call, node.roster.clone()));
+                stream::empty().boxed()
+            } else {
+                match pin!(messages(call.into_body(), MAX_FRAME_BYTES))
+                    .next()
+                    .await
+                    .ok_or("the call is empty")?
+                {
+                    Ok(request) => frames(node, request, rooms),
+                    Err(reason) => stream::iter([frame(&NodeReply::Unreadable(reason))]).boxed(),
+                }
             };
             Ok::<_, String>(hyper::Response::new(StreamBody::new(frames.map_ok(Frame::data))))
         }

@@ -3,6 +3,7 @@
 //! A call is one HTTP/2 stream, whose two bodies are [frames](crate::wire::frame). HTTP/2 supplies the
 //! multiplexing, the backpressure, the cancelling and the pings.
 
+mod detours;
 mod dialer;
 mod handshake;
 mod listener;

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::Credentials;
-use crate::wire::{Announcement, Secret};
+use crate::wire::{Announcement, Secret, WireError};
 use crate::{ClusterNode, Roster, until_displaced};
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -46,7 +46,11 @@ impl AnnouncementChannel {
     pub async fn hear(self, roster: Arc<Roster>) {
         let (mut messages, mut complained) = (self.subscribe("members").await, None::<Instant>);
         while let Some(message) = messages.next().await {
-            match self.secret.open(&message.payload) {
+            let opened = self.secret.open(&message.payload);
+            if opened == Err(WireError::Forged) {
+                roster.note_stranger();
+            }
+            match opened {
                 Ok(announcement) => roster.hear(announcement),
                 Err(error) if complained.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY) => {
                     tracing::error!(%error, "ignoring an announcement");

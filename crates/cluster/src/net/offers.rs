@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::Offers;
+use crate::{Consent, Offers};
 
 pub struct NatsOffers {
     client: Client,
@@ -22,18 +22,20 @@ impl NatsOffers {
 
 #[async_trait]
 impl Offers for NatsOffers {
-    async fn offer(&self, agrees: &mut (dyn FnMut() -> bool + Send)) -> Infallible {
+    async fn offer(&self, agrees: &mut (dyn FnMut() -> Consent + Send)) -> Infallible {
         let subscribed = self.client.queue_subscribe(self.subject.clone(), "offers".into()).await;
         let mut questions = stream::iter(subscribed).flatten();
         while let Some(question) = questions.next().await {
             if let Some(reply) = question.reply {
-                _ = self.client.publish(reply, vec![agrees().into()].into()).await;
+                _ = self.client.publish(reply, vec![agrees() as u8].into()).await;
             }
         }
         std::future::pending().await
     }
 
-    async fn ask(&self) -> Option<bool> {
-        Some(self.client.request(self.subject.clone(), Bytes::new()).await.ok()?.payload[..] == [1])
+    async fn ask(&self) -> Option<Consent> {
+        let answer = self.client.request(self.subject.clone(), Bytes::new()).await.ok()?.payload;
+        let consent = [Consent::Given, Consent::OnTrial].into_iter().find(|it| answer[..] == [*it as u8]);
+        Some(consent.unwrap_or(Consent::Withheld))
     }
 }

@@ -6,6 +6,7 @@ mod failed_disks;
 mod formats;
 mod fuzz;
 mod huge_rows;
+mod links;
 mod migrations;
 mod model;
 mod network;

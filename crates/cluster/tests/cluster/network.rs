@@ -271,3 +271,54 @@ async fn a_read_with_a_tab_is_told_of_charges_before_its_answer_and_after_it() {
     assert!(matches!(replies.next().await, Some(Ok(NodeReply::Charge(7)))));
     assert!(replies.next().await.is_none());
 }
+
+/// The caller alone knows the node by its proxy's address.
+#[tokio::test]
+async fn calls_go_through_a_third_node_for_as_long_as_their_link_is_broken() {
+    for tls in [None, Some(self_signed())] {
+        let of = |id| Credentials { id: NodeId(id), ..credentials("right", tls.clone()) };
+        let [own, others] = [(); 2].map(|()| Arc::new(Roster::new(LONG)));
+        let mut members = Vec::new();
+        for id in [1, 2] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let ingest = Arc::new(ModelIngest { leads: Mutex::new(id == 1), ..Default::default() });
+            let address = listener.local_addr().unwrap().to_string();
+            let node = Arc::new(ClusterNode::new(
+                NodeId(id),
+                address,
+                Some(ingest.ingester()),
+                None,
+                others.clone(),
+            ));
+            members.push(node.announcement());
+            others.hear(node.announcement());
+            tokio::spawn(listen(listener, of(id), node));
+        }
+        let proxy = Proxy::start(members[0].address.rsplit_once(':').unwrap().1.parse().unwrap()).unwrap();
+        members[0].address = format!("127.0.0.1:{}", proxy.port());
+        let (leader, dialer) = (members[0].clone(), Dialer::new(of(3)).with_detours(own.clone()));
+        tokio::spawn(async move {
+            loop {
+                members.iter().for_each(|member| own.hear(member.clone()));
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        eventually("a direct call", LONG, || head(&dialer, &leader)).await.unwrap();
+
+        proxy.set(Link::CUT);
+        let fills = || async {
+            let parts = dialer.call(&leader, fill(Priority::Move)).take(20).collect::<Vec<_>>().await;
+            ensure!(parts.iter().filter(|part| matches!(part, Ok(NodeReply::Fill(_)))).count() == 20);
+            ensure!(dialer.broken_links() == [leader.address.clone()]);
+            Ok(())
+        };
+        eventually("20 MiB by a detour", LONG, fills).await.unwrap();
+
+        proxy.set(Link::default());
+        let is_direct = || async {
+            ensure!(dialer.broken_links().is_empty());
+            head(&dialer, &leader).await
+        };
+        eventually("the detour to end", LONG, is_direct).await.unwrap();
+    }
+}

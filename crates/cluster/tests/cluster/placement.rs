@@ -545,3 +545,20 @@ async fn a_reader_with_no_copy_in_its_zone_learns_to_avoid_a_far_one() {
     History::check(&world.history, &cluster, world.everything()).await;
     assert_eq!([0, 1, 2].map(|id| stores[id].state.lock().reads > 0), [true, false, true]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_is_lacking_only_if_no_holder_that_announces_itself_answers() {
+    for copies in [1, 2] {
+        let world = World::default().with(None, Some(copies));
+        let (_stores, cluster) = ([0, 1, 2].map(|id| world.store(id)), world.serve());
+        sleep(PATIENCE).await;
+        world.cut_off(0);
+        for _ in 0..3 {
+            assert_eq!(Store::health(&cluster).await.outage, None);
+        }
+        assert_eq!(cluster.health_of_shards(false).await.outage.is_some(), copies == 1);
+        world.pause(&[0]);
+        sleep(2 * SECOND).await;
+        assert_eq!(cluster.health_of_shards(true).await.outage, None);
+    }
+}

@@ -6,18 +6,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use sv_cluster::{Offers, Punctuality, Relief};
+use sv_cluster::{Consent, Offers, Punctuality, Relief};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
 use crate::placement::SECOND;
 
 #[derive(Default)]
-struct Board(Mutex<Vec<mpsc::UnboundedSender<oneshot::Sender<bool>>>>);
+struct Board(Mutex<Vec<mpsc::UnboundedSender<oneshot::Sender<Consent>>>>);
 
 #[async_trait]
 impl Offers for Board {
-    async fn offer(&self, agrees: &mut (dyn FnMut() -> bool + Send)) -> Infallible {
+    async fn offer(&self, agrees: &mut (dyn FnMut() -> Consent + Send)) -> Infallible {
         let (sender, mut questions) = mpsc::unbounded_channel();
         self.0.lock().push(sender);
         loop {
@@ -25,7 +25,7 @@ impl Offers for Board {
         }
     }
 
-    async fn ask(&self) -> Option<bool> {
+    async fn ask(&self) -> Option<Consent> {
         let (question, answer) = oneshot::channel();
         self.0.lock().iter().find(|offer| !offer.is_closed())?.send(question).ok()?;
         answer.await.ok()
@@ -38,17 +38,32 @@ const SLIPPING: Lag = |time| 6 * SECOND + time / 2;
 
 /// After 10 s: the shares that all the nodes have given up, and how many nodes know that they are outdone.
 async fn outcome(lags: &[Lag], is_healthy: bool) -> (usize, usize) {
+    outcome_after(10 * SECOND, lags, is_healthy, |_| true).await
+}
+
+async fn outcome_after(
+    time: Duration,
+    lags: &[Lag],
+    is_healthy: bool,
+    gets_clients: fn(Duration) -> bool,
+) -> (usize, usize) {
     let (board, began) = (Arc::new(Board::default()), Instant::now());
     let start = |lag: &Lag| {
         let (relief, board, lag) = (Arc::new(Relief::default()), board.clone(), *lag);
         let running = relief.clone();
         tokio::spawn(async move {
-            running.run(&*board, || Punctuality { lag: lag(began.elapsed()), is_healthy }).await
+            running
+                .run(&*board, || Punctuality {
+                    lag: lag(began.elapsed()),
+                    is_healthy,
+                    last_arrival: gets_clients(began.elapsed()).then(Instant::now),
+                })
+                .await
         });
         relief
     };
     let nodes = Vec::from_iter(lags.iter().map(start));
-    sleep(10 * SECOND + SECOND / 4).await;
+    sleep(time + SECOND / 4).await;
     (
         nodes.iter().map(|node| node.take_shares_due()).sum(),
         nodes.iter().filter(|node| node.is_outdone()).count(),
@@ -67,4 +82,13 @@ async fn no_client_moves_unless_it_would_be_better_off() {
     assert_eq!(outcome(&[SLIPPING, ON_TIME], false).await, (0, 0));
     assert_eq!(outcome(&[|_| 4 * SECOND, ON_TIME], true).await, (0, 0));
     assert_eq!(outcome(&[|time| (30 * SECOND).saturating_sub(time), ON_TIME], true).await, (0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_no_client_reaches_takes_only_a_few_shares_and_then_stops_offering() {
+    let nodes = [SLIPPING, ON_TIME];
+    assert_eq!(outcome_after(30 * SECOND, &nodes, true, |_| false).await, (4, 0));
+    assert_eq!(outcome_after(90 * SECOND, &nodes, true, |_| false).await, (8, 0));
+    // The last node of a rolling deployment has no client either, until the first share arrives.
+    assert_eq!(outcome_after(10 * SECOND, &nodes, true, |time| time > 2 * SECOND).await, (19, 1));
 }

@@ -44,11 +44,15 @@ impl DrainGroups {
         self.groups[self.dealt % DRAIN_GROUPS].clone()
     }
 
-    /// Drains the groups that were drained least recently. Later connections get new groups in their places.
+    /// Drains the groups that were drained least recently, passing over empty ones. Later connections get new
+    /// groups in their places.
     pub fn drain(&mut self, count: usize) {
-        for _ in 0..count.min(DRAIN_GROUPS) {
+        let (mut left, end) = (count, self.drained + DRAIN_GROUPS);
+        while left > 0 && self.drained < end {
             self.drained += 1;
-            std::mem::take(&mut self.groups[self.drained % DRAIN_GROUPS]).0.send_replace(true);
+            let Drain(group) = std::mem::take(&mut self.groups[self.drained % DRAIN_GROUPS]);
+            left -= usize::from(group.sender_count() > 1);
+            group.send_replace(true);
         }
     }
 }

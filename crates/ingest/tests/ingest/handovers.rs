@@ -191,3 +191,58 @@ async fn ingesters_that_are_all_slow_change_places_ever_more_rarely_however_many
         assert!((2..=3).contains(&handovers), "{handovers} among {}", more + 2);
     }
 }
+
+/// Beside five small commits a second, `job` runs at this interval, and the leader's link takes `delay` over each 50
+/// events. Returns the longest delay of the first 30 s, and the number of evictions.
+async fn beside_a_job(every: u64, delay: u64, job: fn(&Database, u64)) -> (std::time::Duration, usize) {
+    let (world, _leader, reader) = World::running(config()).await;
+    let _standby = world.ingester();
+    sleep(seconds(3)).await;
+    world.database.set(|state| _ = state.slow_links.insert(1, millis(delay)));
+    let step = async |step: u64| {
+        sleep(millis(200 * step)).await;
+        if step.is_multiple_of(5 * every) {
+            job(&world.database, 1000 * step);
+        }
+        delay_of_a_commit(&world, &reader).await
+    };
+    let delays = futures::future::join_all((0..150).map(step)).await;
+    (delays.into_iter().max().unwrap(), world.database.calls("evict"))
+}
+
+fn insert(database: &Database, keys: std::ops::Range<u64>) {
+    database.commit(keys.map(|key| write("", &format!("{key} a"))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_leader_is_replaced_although_each_commit_takes_seconds_to_cross_its_link() {
+    let (delay, evictions) = beside_a_job(2, HALF, |database, key| insert(database, key..key + 280)).await;
+    assert!(delay < seconds(12) && evictions == 1, "{delay:?}, {evictions}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_leader_is_replaced_although_writes_come_in_bursts() {
+    let burst =
+        |database: &Database, first| (first..first + 470).for_each(|key| insert(database, key..key + 1));
+    let (delay, evictions) = beside_a_job(10, HALF, burst).await;
+    assert!(delay < seconds(12) && evictions == 1, "{delay:?}, {evictions}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_large_transaction_costs_no_leader_its_place() {
+    let (delay, evictions) = beside_a_job(60, 100, |database, _| insert(database, 0..8000)).await;
+    assert!(delay > seconds(15) && evictions == 0, "{delay:?}, {evictions}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_standby_leaves_a_leader_to_catch_up() {
+    let (world, [_leader, standby], _reader) = under_load(true).await;
+    drop(standby);
+    world.database.set(|state| _ = state.slow_links.insert(1, millis(4 * HALF)));
+    sleep(seconds(40)).await;
+    world.database.set(|state| _ = state.slow_links.insert(1, millis(HALF / 3)));
+    sleep(seconds(3)).await;
+    let _standby = world.ingester();
+    sleep(seconds(60)).await;
+    assert_eq!(world.database.calls("evict"), 0);
+}

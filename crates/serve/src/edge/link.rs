@@ -58,6 +58,9 @@ pub(super) struct Upstream {
     /// The log that follows `place`, while the edge has yet to get there.
     pub beyond_gap: Option<Outline>,
     pub condition: Condition,
+    /// Whether the node fails its health check, and when that last changed.
+    pub is_failing: bool,
+    pub judged: Instant,
     pub opened: Instant,
     pub heard: Instant,
     /// When its place last changed.
@@ -196,6 +199,8 @@ impl Edge {
             trust,
             beyond_gap: None,
             condition,
+            is_failing: false,
+            judged: heard,
             opened: heard,
             heard,
             advanced: heard,

@@ -35,6 +35,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use self::link::{Link, Upstream};
 use self::placement::Placement;
+pub use self::placement::Supply;
 use self::plans::Plans;
 use crate::config::Config;
 use crate::front::Front;
@@ -170,6 +171,10 @@ impl Edge {
         let outcome = change(&mut state);
         state.tails.wake_clients();
         outcome
+    }
+
+    pub fn supply(&self) -> Supply {
+        self.state.lock().supply()
     }
 
     pub fn subscriptions(&self) -> usize {

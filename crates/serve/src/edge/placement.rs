@@ -37,6 +37,24 @@ const CALM_MOVES: usize = 128;
 /// With [`LAG`], that must stay under the 5 s that a slow node may cost.
 const RESCUE: Duration = Duration::from_millis(1500);
 
+/// What the health checks of an edge's serve nodes say.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Supply {
+    /// Some node passes.
+    Sound,
+    /// Every node fails, and none for its load.
+    Failed,
+    Uncertain,
+}
+
+impl Upstream {
+    /// The verdict of the node's health check, unless its condition says more. A fault that all nodes share reaches them at
+    /// slightly different times, so a verdict counts only once it has lasted.
+    fn is_healthy(&self) -> Option<bool> {
+        (self.condition == Condition::Fit && self.judged.elapsed() > LAG).then_some(!self.is_failing)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Placement {
     /// The trusted nodes that are in the best condition, and when that last changed.
@@ -84,6 +102,15 @@ fn hash_of(shape: &Shape) -> u64 {
 }
 
 impl State {
+    pub(super) fn supply(&self) -> Supply {
+        let verdicts = || self.upstreams.values().filter(|it| it.is_trusted()).map(Upstream::is_healthy);
+        match (verdicts().min().flatten(), verdicts().max().flatten()) {
+            (_, Some(true)) => Supply::Sound,
+            (Some(false), _) => Supply::Failed,
+            _ => Supply::Uncertain,
+        }
+    }
+
     pub(super) fn judge_nodes(&mut self) {
         let (now, Placement { frontiers, .. }) = (Instant::now(), &mut self.placement);
         frontiers.push_back((now, self.front.frontier()));
@@ -98,7 +125,9 @@ impl State {
         let is_any_fit = (self.upstreams.values())
             .any(|it| it.is_trusted() && it.condition == Condition::Fit && !is_late(it));
         let has_stopped = |it: &Upstream| it.condition != Condition::Busy && now - it.advanced > LAG;
+        let is_any_healthy = self.supply() == Supply::Sound;
         let condition = |it: &Upstream| match is_late(it) {
+            _ if is_any_healthy && it.is_healthy() == Some(false) => Condition::Stuck,
             is_late if now - it.heard > LAG || is_late && is_any_fit && has_stopped(it) => {
                 it.condition.max(Condition::Stuck)
             }

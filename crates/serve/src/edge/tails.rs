@@ -25,6 +25,9 @@ impl State {
         let (now, former_bytes) = (Instant::now(), self.tails.bytes());
         if let Some(upstream) = self.upstreams.get_mut(&node) {
             upstream.heard = now;
+            if std::mem::replace(&mut upstream.is_failing, update.is_failing) != update.is_failing {
+                upstream.judged = now;
+            }
             // Spares are the first work that an overloaded node can do without, and one that is leaving waits for them to go.
             if std::mem::replace(&mut upstream.condition, update.condition) != update.condition
                 && matches!(update.condition, Condition::Busy | Condition::Leaving)

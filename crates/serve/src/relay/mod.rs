@@ -98,7 +98,10 @@ impl sv_ports::Relay for Relay {
                     None => Condition::Fit,
                 };
                 let now = Instant::now();
-                let update = session.lock().next_update(condition, now).ok()?;
+                let update = session
+                    .lock()
+                    .next_update(condition, serve.front().is_failing.load(Relaxed), now)
+                    .ok()?;
                 if let Some(update) = update {
                     return Some((format::encode(&update), state));
                 }

@@ -203,7 +203,12 @@ impl Session {
     }
 
     /// It reads the frontiers, then the tails, and then the log, since each is written after the next.
-    pub fn next_update(&mut self, condition: Condition, now: Instant) -> Result<Option<Update>, Closed> {
+    pub fn next_update(
+        &mut self,
+        condition: Condition,
+        is_failing: bool,
+        now: Instant,
+    ) -> Result<Option<Update>, Closed> {
         self.outbox.looks_soon.store(false, SeqCst);
         if !self.is_urgent() && now - self.last_update < self.quiet_pause() {
             return Ok(None);
@@ -234,7 +239,15 @@ impl Session {
         }
         (self.updates, self.owes_update, self.last_update) = (self.updates + 1, false, now);
         let events = self.events.take(self.front.config.buffer_bytes, now);
-        Ok(Some(Update { log, ended, events, tails, frontiers: is_complete.then_some(frontiers), condition }))
+        Ok(Some(Update {
+            log,
+            ended,
+            events,
+            tails,
+            frontiers: is_complete.then_some(frontiers),
+            condition,
+            is_failing,
+        }))
     }
 
     fn begin_round(&mut self) -> (Frontiers, Vec<Key>) {

@@ -49,6 +49,9 @@ pub(crate) struct Update {
     #[serde(with = "format::packed")]
     pub frontiers: Option<Frontiers>,
     pub condition: Condition,
+    /// Whether the node fails its health check.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_failing: bool,
 }
 
 #[derive(Serialize, Deserialize)]

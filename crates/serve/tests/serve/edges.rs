@@ -596,3 +596,22 @@ async fn a_node_whose_log_stops_or_crawls_is_left_within_five_seconds() {
 async fn thousands_of_queries_leave_a_slow_node_within_five_seconds() {
     leave_slow_node(5000, 0, 10).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_leaves_a_node_that_fails_its_health_check_unless_all_do() {
+    let rig = Rig::with_edge(Config { spares: false, ..Config::default() }).await;
+    let _feeds = rig.users().await;
+    let before = rig.counts();
+    for is_healthy in [false, true] {
+        for serve in &rig.serves {
+            serve.note_verdict(is_healthy);
+            pass_time(&rig.world, 1).await;
+        }
+        pass_time(&rig.world, 3).await;
+        let supply = if is_healthy { sv_serve::Supply::Sound } else { sv_serve::Supply::Failed };
+        assert_eq!((rig.counts(), rig.edge.supply()), (before, Some(supply)));
+    }
+    rig.serves[0].note_verdict(false);
+    pass_time(&rig.world, 3).await;
+    assert_eq!((rig.counts()[1], rig.edge.supply()), (USERS as usize, Some(sv_serve::Supply::Sound)));
+}

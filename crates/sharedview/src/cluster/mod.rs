@@ -2,6 +2,7 @@
 //! through NATS and through calls to peers.
 
 mod arguments;
+mod bus;
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -12,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use sv_cluster::net::{self, AnnouncementChannel, Credentials, Dialer, PeerTls};
 use sv_cluster::wire::Secret;
-use sv_cluster::{Cluster, ClusterNode, LocalIngester, Roster};
+use sv_cluster::{Cluster, ClusterNode, Links, LocalIngester, Roster};
 use sv_jetstream::NodeList;
 use sv_ports::{Ingest, NodeId};
 use sv_serve::{Relay, Serve};
@@ -106,13 +107,14 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
         false => nats.log(log_config(arguments)),
     };
     let roster = Arc::new(Roster::new(flags.peer_patience).in_zone(flags.zone.clone()));
-    let cluster =
-        Arc::new(Cluster::new(credentials.id, roster.clone(), Arc::new(Dialer::new(credentials.clone()))));
+    let dialer = Arc::new(Dialer::new(credentials.clone()).with_detours(roster.clone()));
+    let cluster = Arc::new(Cluster::new(credentials.id, roster.clone(), dialer.clone()));
+    let links = Arc::new(Links::new(credentials.id, roster.clone(), dialer.clone()));
 
     let mut roles = Roles::default();
     if flags.has(Role::Ingest) {
         log.keep_bookmark(&arguments.data_dir).context("cannot write to --data-dir")?;
-        let ingester = roles.ingester.insert(start_ingest(arguments, log.clone(), Some(roster.clone()))?);
+        let ingester = roles.ingester.insert(start_ingest(arguments, log.clone(), Some(links.clone()))?);
         tokio::select! {
             biased;
             fix = ingester.misplaced() => bail!(fix),
@@ -140,11 +142,13 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     let store = roles.store.clone().map(|store| store as _);
     let node =
         ClusterNode::new(credentials.id, address, ingester, store, roster.clone()).with_copies(flags.copies);
-    let node = Arc::new(node.with_relay(relay.clone().map(|relay| relay as _)));
+    let node = Arc::new(node.with_links(links.clone()).with_relay(relay.clone().map(|relay| relay as _)));
     let channel = AnnouncementChannel::new(nats.client(), nats.prefix(), credentials.secret.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(channel.clone().hear(roster.clone()));
     tasks.spawn(node.clone().take_member_list(nats.member_list(), credentials.secret.clone()));
+    let (watched, bus) = (links.clone(), bus::NatsBus(nats.clone()));
+    tasks.spawn(async move { watched.watch(&bus).await });
     let announcing = listener.is_some().then(|| channel.clone());
     if let Some(listener) = listener {
         tasks.spawn(net::listen(listener, credentials.clone(), node.clone()));
@@ -155,7 +159,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     let health = HealthCheck::start(
         roles.clone(),
         log,
-        Some(ClusterView { roster: roster.clone(), nats }),
+        Some(ClusterView { roster: roster.clone(), nats, peers: cluster.clone(), dialer, links }),
         cluster.clone(),
         cluster,
     );

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use sv_model::Position;
 use sv_ports::{HeadAges, LeaderProgress};
-use sv_serve::PROMISED_DELAY;
+use sv_serve::{PROMISED_DELAY, Supply};
 use tokio::time::Instant;
 
 const LIMIT: Duration = Duration::from_secs(5);
@@ -21,6 +21,8 @@ pub struct Delay {
     of_leader: Duration,
     of_node: Duration,
     head: Position,
+    /// Since when an edge has been late although one of its serve nodes is well.
+    edge_late_since: Option<Instant>,
     /// Where the node has stood while the leader's stream has been held up, and since when.
     standstill: Option<(Position, Instant)>,
 }
@@ -50,6 +52,20 @@ impl Delay {
         self.standstill = is_held_up.then(|| unmoved.unwrap_or((frontier, Instant::now())));
         let stood_for = self.standstill.map_or(Duration::ZERO, |(_, since)| since.elapsed());
         (self.of_node.max(stood_for) > PROMISED_DELAY).then(|| self.head.max(Position(frontier.0 + 1)))
+    }
+
+    pub fn note_supply(&mut self, supply: Option<Supply>) {
+        let is_late = supply == Some(Supply::Sound) && self.behind_leader > LIMIT;
+        self.edge_late_since = is_late.then(|| self.edge_late_since.unwrap_or_else(Instant::now));
+    }
+
+    /// An edge's own overload. If its serve nodes are the cause, they have had time to say so.
+    pub fn of_edge(&self) -> Option<String> {
+        self.edge_late_since.filter(|since| since.elapsed() > PROMISED_DELAY)?;
+        Some(format!(
+            "this edge is {} s behind the log, though a serve node is healthy",
+            self.behind_leader.as_secs()
+        ))
     }
 
     pub fn of_leader(&self) -> Option<String> {

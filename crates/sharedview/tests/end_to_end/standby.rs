@@ -151,3 +151,15 @@ async fn a_paused_process_whose_walsender_sends_notices_is_replaced_as_soon() ->
     logs(&second, "ending the walsender that holds the slot").await?;
     second.wait_until_healthy().await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_process_with_a_mistake_in_a_flag_exits_instead_of_standing_by() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let first = Engine::start(&postgres.url()).await?;
+    let mut options = EngineOptions { data_dir: Some(first.data_dir()), ..first.options.clone() };
+    options.environment.push(("SHAREDVIEW_REFUSE_SCANS".into(), "true".into()));
+    let second = Engine::spawn(options.flag("--allow-scan", "app.public.countries"))?;
+    logs(&second, "app.public.countries").await?;
+    assert!(!second.log().contains("standing by"));
+    Ok(())
+}

@@ -54,6 +54,22 @@ impl World {
         Ok(())
     }
 
+    pub async fn cut_link(&mut self, ends: [Node; 2]) -> Result<()> {
+        let leader = self.cluster.leader().await?;
+        let place = |end| if let Node::Ingest(rank) = end { Node::Ingest((leader + rank) % 2) } else { end };
+        self.harmed.nodes = ends.map(place).into();
+        self.set_link_cut(true)
+    }
+
+    pub fn set_link_cut(&self, is_cut: bool) -> Result<()> {
+        let [one, other] = [0, 1].map(|end| match self.harmed.nodes[end] {
+            Node::Ingest(index) => &self.cluster.ingest[index],
+            Node::Store(index) => &self.cluster.store[index],
+            Node::Serve(index) => &self.cluster.serve[index],
+        });
+        one.set_cut_from(other, is_cut)
+    }
+
     pub fn starve(&mut self, node: Node) -> Result<()> {
         self.harmed.throttle =
             Some(Throttle::start(self.node(node).pid().context("the node is not running")?));

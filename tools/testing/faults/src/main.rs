@@ -186,7 +186,8 @@ impl Campaign {
                 (is_possible && self.is_chosen(&format!("Awkward {name}"))).then_some(episode)
             };
             awkward.episodes = timetable::awkward().into_iter().filter_map(if_chosen).collect();
-            machines.episodes = timetable::machines().into_iter().filter_map(if_chosen).collect();
+            machines.episodes =
+                timetable::machines().into_iter().chain(timetable::links()).filter_map(if_chosen).collect();
         }
         let (has_handovers, limits) =
             (self.handovers > 0 && self.is_chosen("Handover"), self.latency.limits());

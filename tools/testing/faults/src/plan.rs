@@ -134,6 +134,10 @@ pub enum Fault {
     SlowLeader,
     /// The node gets about a hundredth of its CPU.
     Starve(Node),
+    /// The one link between two nodes is cut. Here `Ingest(0)` is the leader, and `Ingest(1)` the standby.
+    CutLink(Node, Node),
+    /// The one route between two NATS servers is cut.
+    CutRoute([usize; 2]),
 }
 
 impl Fault {
@@ -269,6 +273,8 @@ impl Fault {
             Lose(Casualty { is_silent: true, .. }) => 3,
             Lose(Casualty { is_zone, .. }) => is_zone.into(),
             SlowLeader => 10,
+            CutLink(..) => 3,
+            CutRoute(_) => 18,
             _ => return None,
         };
         Some(Duration::from_secs(seconds))

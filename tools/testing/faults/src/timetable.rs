@@ -73,6 +73,26 @@ pub fn machines() -> Vec<(&'static str, Episode)> {
     ]
 }
 
+/// One link between each pair of roles that call each other. In a round with edges, the last serve node is an edge.
+pub fn links() -> Vec<(&'static str, Episode)> {
+    use Node::*;
+    let cut = |one, other| episode(&[Fault::CutLink(one, other)], 12);
+    let cut_route = |servers| episode(&[Fault::CutRoute(servers)], 30);
+    vec![
+        ("link between ingest nodes", cut(Ingest(0), Ingest(1))),
+        ("link from a store node to the leader", cut(Store(0), Ingest(0))),
+        ("link between store nodes", cut(Store(0), Store(1))),
+        ("link from a serve node to the leader", cut(Serve(0), Ingest(0))),
+        ("link from a serve node to a store node", cut(Serve(0), Store(2))),
+        ("link from an edge to the leader", cut(Serve(2), Ingest(0))),
+        ("link from an edge to a store node", cut(Serve(2), Store(1))),
+        ("link from an edge to a serve node", cut(Serve(2), Serve(1))),
+        ("link between NATS servers 0 and 1", cut_route([0, 1])),
+        ("link between NATS servers 0 and 2", cut_route([0, 2])),
+        ("link between NATS servers 1 and 2", cut_route([1, 2])),
+    ]
+}
+
 /// Each with its name. The faults of an episode begin in this order.
 pub fn awkward() -> Vec<(&'static str, Episode)> {
     use {Fault::*, Promotion::*};

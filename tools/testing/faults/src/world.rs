@@ -285,6 +285,8 @@ impl World {
                 }
             }
             Fault::Lose(loss) => self.lose(loss).await?,
+            Fault::CutLink(one, other) => self.cut_link([one, other]).await?,
+            Fault::CutRoute(servers) => self.cluster.nats.set_route_cut(servers, true)?,
             Fault::SlowLeader => self.slow_leader().await?,
             Fault::Starve(node) => self.starve(node)?,
             Fault::Backlog => self.postgres.execute(BACKLOG).await?,
@@ -343,6 +345,8 @@ impl World {
             Fault::ClockJump(node, _) => self.machine(node).set_clock_offset(0)?,
             Fault::Everyday(operation) => everyday::finish(self, operation).await?,
             Fault::Lose(_) => self.bring_back().await?,
+            Fault::CutLink(..) => self.set_link_cut(false)?,
+            Fault::CutRoute(servers) => self.cluster.nats.set_route_cut(servers, false)?,
             Fault::SlowLeader | Fault::Starve(_) => self.restore_speed(),
             Fault::PowerCut(machines) => self.restore_power(machines).await?,
             Fault::CutOffLeader => {

@@ -42,6 +42,15 @@ pub struct Node {
 }
 
 impl Node {
+    /// Cuts or heals the link between two nodes of a `proxied` cluster, and no other.
+    pub fn set_cut_from(&self, other: &Node, is_cut: bool) -> Result<()> {
+        for (caller, callee) in [(self, other), (other, self)] {
+            let link = Link { cut_client: caller.pid().filter(|_| is_cut), ..Link::default() };
+            callee.peer_proxy.as_ref().context("the cluster is not proxied")?.set(link);
+        }
+        Ok(())
+    }
+
     pub fn set_nats_link(&self, link: Link) {
         self.nats_proxies.iter().for_each(|proxy| proxy.set(link));
     }

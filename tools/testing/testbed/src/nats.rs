@@ -11,7 +11,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
 use crate::process::{Process, Scratch, run, tail};
-use crate::{Proxy, eventually, free_port, http_get, install};
+use crate::{Link, Proxy, eventually, free_port, http_get, install};
 
 #[derive(Clone, Debug, Default)]
 pub struct NatsOptions {
@@ -92,6 +92,16 @@ impl Nats {
     /// What the other servers' connections to this one pass through.
     pub fn route_proxy(&self, index: usize) -> Option<&Proxy> {
         self.servers[index].route_proxy.as_ref()
+    }
+
+    /// Cuts or heals the route between two servers, and no other. It needs `proxy_routes`.
+    pub fn set_route_cut(&self, [one, other]: [usize; 2], is_cut: bool) -> Result<()> {
+        for (from, to) in [(one, other), (other, one)] {
+            let pid = self.process(from).map(Process::pid);
+            let link = Link { cut_client: pid.filter(|_| is_cut), ..Link::default() };
+            self.route_proxy(to).context("the routes are not proxied")?.set(link);
+        }
+        Ok(())
     }
 
     pub fn data_dir(&self, index: usize) -> PathBuf {

@@ -1,9 +1,11 @@
 //! A TCP proxy that does to a link what a bad network does, without needing root.
 
+use std::collections::HashMap;
+use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,6 +30,8 @@ pub struct Link {
     pub loss_percent: u8,
     /// The most that each connection carries in each direction.
     pub bytes_per_second: Option<u32>,
+    /// Cuts only the connections that the process with this id has made.
+    pub cut_client: Option<u32>,
 }
 
 impl Link {
@@ -37,6 +41,7 @@ impl Link {
         delay: Duration::ZERO,
         loss_percent: 0,
         bytes_per_second: None,
+        cut_client: None,
     };
 }
 
@@ -112,18 +117,34 @@ async fn forward(mut client: TcpStream, port: u16, mut link: watch::Receiver<Lin
     let mut server = TcpStream::connect(("127.0.0.1", port)).await?;
     client.set_nodelay(true)?;
     server.set_nodelay(true)?;
+    let ports = [client.peer_addr()?.port(), client.local_addr()?.port()];
     let ((from_client, to_client), (from_server, to_server)) = (client.split(), server.split());
     tokio::try_join!(
-        pump(from_client, to_server, link.clone(), |link| link.block_to_server),
-        pump(from_server, to_client, link, |link| link.block_to_client),
+        pump(from_client, to_server, link.clone(), ports, |link| link.block_to_server),
+        pump(from_server, to_client, link, ports, |link| link.block_to_client),
     )?;
     Ok(())
+}
+
+/// Whether the process has the socket from the first of these ports to the second.
+fn has_socket(pid: u32, ports: [u16; 2]) -> Result<bool> {
+    let ([from, to], sockets) =
+        (ports.map(|port| format!(":{port:04X}")), fs::read_to_string("/proc/net/tcp")?);
+    let mut sockets = sockets
+        .lines()
+        .filter(|line| line.contains(&from))
+        .map(|line| Vec::from_iter(line.split_whitespace()));
+    let socket = sockets.find(|fields| fields[1].ends_with(&from) && fields[2].ends_with(&to));
+    let name = format!("socket:[{}]", socket.context("the client has gone")?[9]);
+    let mut files = fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
+    Ok(files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target.as_os_str() == &*name)))
 }
 
 async fn pump(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
     mut link: watch::Receiver<Link>,
+    ports: [u16; 2],
     blocked: fn(&Link) -> bool,
 ) -> Result<()> {
     let (sender, mut in_flight) = mpsc::channel(256);
@@ -143,11 +164,23 @@ async fn pump(
         anyhow::Ok(())
     };
     let write = async move {
+        let mut owners = HashMap::new();
         while let Some((due, bytes)) = in_flight.recv().await {
             if due > Instant::now() {
                 tokio::time::sleep_until(due).await;
             }
             link.wait_for(|link| !blocked(link)).await?;
+            while let Some(pid) = { link.borrow_and_update().cut_client } {
+                let is_cut = match owners.get(&pid) {
+                    Some(is_owner) => *is_owner,
+                    None => tokio::task::spawn_blocking(move || has_socket(pid, ports)).await??,
+                };
+                owners.insert(pid, is_cut);
+                if !is_cut {
+                    break;
+                }
+                link.changed().await?;
+            }
             to.write_all(&bytes).await?;
         }
         link.wait_for(|link| !blocked(link)).await?;

@@ -6,6 +6,7 @@ mod demo;
 mod ecosystem;
 mod edges;
 mod large;
+mod links;
 mod log;
 mod long_keys;
 mod machines;

@@ -70,6 +70,7 @@ async fn nodes_with_every_role_join_over_tls_and_one_with_another_secret_does_no
     )?;
     let told = || async {
         ensure!(stranger.log().contains("another peer secret"));
+        ensure!(stranger.get(&format!("/v1/health?secret={SECRET}")).await?.1.contains("same --peer-secret"));
         Ok(())
     };
     eventually("a clear complaint", PATIENCE, told).await?;
