@@ -62,11 +62,11 @@ A load of 1 is 1,800 changed rows and 120 moves a second. So the new pace gains 
 
 **What it cannot see.**
 
-- A node does not know the load balancer. If the only node that is on time gets no traffic from it, the late ones still fail their checks and close their connections, until they have caught up. We thought of letting only nodes with clients consent, but the last node of a rolling deployment has none.
+- A node does not know the load balancer. If the only node that is on time gets no traffic from it, the late ones still fail their checks and close their connections, until they have caught up. We thought of letting only nodes with clients consent, but the last node of a rolling deployment has none. Such a node now [consents on trial](bugs/node-outside-the-balancer-empties-a-late-one.md).
 - Lag is measured up to the socket. An edge whose own network is full seems to be on time.
 
 ## A slow leader that stayed
 
-In seed 13012 of the campaign with zones, at `1b899c60`, the standby evicted a leader with a slow link only after 32 s, and changes were 37 s late. Seed 14012, at `202b8b06`, had 74 s. The logs suggest that large transactions held the frontier still for over 3 s, which resets the strikes. That is not proved, and not fixed.
+In seed 13012 of the campaign with zones, at `1b899c60`, the standby evicted a leader with a slow link only after 32 s, and changes were 37 s late. Seed 14012, at `202b8b06`, had 74 s. The logs suggest that large transactions held the frontier still for over 3 s, which resets the strikes. That was later [shown and fixed](bugs/slow-leader-stays-if-a-commit-takes-three-seconds.md).
 
 **It is probably a regression.** On seeds 12012, 13012 and 14012, `9b766a89` was in time in six runs of six, and `202b8b06` in two of five. Seed 14012 cost 74 s in both runs of the later build, and under 9 s in all four of the earlier. We have not bisected it. The first suspect is `bc5cb7e7`, since the standby's patience is also the period over which it judges a leader.

@@ -52,8 +52,8 @@ The standby waits for JetStream instead if its reading is over 10 s old, if Post
 
 A standby compares the end of Postgres's WAL with the log. It takes the slot if all of these have held for 5 to 6 s:
 
-- The log is over 2 s late, and the backlog is not shrinking.
-- The log has not stood still for 3 s, as it does behind a large transaction or a lock. A new leader would only begin that work again.
+- The log is over 2 s late, and is getting no less so.
+- The log has advanced twice meanwhile, so one large transaction or lock is not the cause. A new leader would only begin that work again.
 - The walsender has been waiting for at least a third of the time, so Postgres is not the cause. The standby can see that if it has the leader's database role, or `pg_read_all_stats`.
 
 Every standby gives the successor 30 s, and twice as long for each earlier handover of this kind, up to 16 minutes. It forgets them after an hour without one. So ingesters that are all too slow change places ever more rarely.

@@ -108,6 +108,15 @@ impl Lag {
         })
     }
 
+    /// The share of the subscriptions that are too late, from zero to one.
+    pub(crate) fn late_share(&self) -> f64 {
+        match self.overload() {
+            Some(Overload::DeliveriesLate { late, sampled }) => late as f64 / sampled.max(1) as f64,
+            Some(Overload::LogUnread(_)) => 1.0,
+            None => 0.0,
+        }
+    }
+
     /// The share of new queries that the node refuses, from zero to one.
     pub(crate) fn shed_share(&self) -> f64 {
         let [first, all] = SHEDDING;

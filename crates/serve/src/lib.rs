@@ -18,6 +18,7 @@
 //! The `edge` role is the feeds' side alone. Its tails are filled by other nodes' [`Relay`]s, over the `wire`.
 
 mod admission;
+mod capacity;
 mod channel;
 mod client;
 mod collations;

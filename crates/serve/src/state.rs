@@ -4,6 +4,7 @@
 
 mod answers;
 mod charges;
+mod excess;
 mod frontiers;
 mod hand_overs;
 mod late_scans;
@@ -25,6 +26,7 @@ use self::answers::{Asker, Awaits};
 use self::frontiers::Frontiers;
 use self::hand_overs::HandOvers;
 pub(crate) use self::slices::SLICE_ROWS;
+use crate::capacity::{Capacity, OVER_CAPACITY};
 use crate::delays::Delays;
 use crate::front::Front;
 use crate::intake::Backlog;
@@ -46,6 +48,7 @@ const TAILS_WHILE_LATE: usize = 3;
 struct Entry {
     /// Whether live delivery has given up on it, and it has not caught up since.
     has_fallen_behind: bool,
+    made: Instant,
 }
 
 pub(crate) struct State {
@@ -85,6 +88,7 @@ pub(crate) struct State {
     /// The share of new queries to refuse, and how much of a refusal is owed.
     pub shed_share: f64,
     shed_owed: f64,
+    capacity: Capacity,
     /// Whether the node as a whole was late at the last tick.
     pub is_late: bool,
 }
@@ -126,6 +130,7 @@ impl State {
             turns_together: 1,
             shed_share: 0.0,
             shed_owed: 0.0,
+            capacity: Capacity::default(),
             is_late: false,
         }
     }
@@ -235,6 +240,9 @@ impl State {
         {
             return Err(TOO_MANY_SCANS);
         }
+        if !self.capacity.allows(self.subscriptions.len() + 1) {
+            return Err(OVER_CAPACITY);
+        }
         let scanned_tables = self.scans.add(&plan, &params);
         let mut effects = self
             .engine
@@ -250,7 +258,7 @@ impl State {
         let (place, lineage) = ((subscription, self.inbox.clone()), self.engine.catalog().lineage.clone());
         let shared = Arc::new(Shared::new(place, identity, lineage, plan, paths));
         shared.was_used.store(true, Relaxed);
-        self.subscriptions.insert(subscription, Entry { has_fallen_behind: false });
+        self.subscriptions.insert(subscription, Entry { has_fallen_behind: false, made: Instant::now() });
         if !scanned_tables.is_empty() {
             self.scanned_tables.insert(subscription, scanned_tables);
         }

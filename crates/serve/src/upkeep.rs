@@ -43,6 +43,7 @@ impl Upkeep {
         let linger = if statistics.is_nearly_full { Duration::ZERO } else { node.config.linger };
         state.end_idle_subscriptions(linger);
         state.end_late_scans();
+        state.end_excess(lag);
         node.has_ended_scans.store(state.has_ended_scans(), Relaxed);
         state.step(Input::Tick);
         state.publish();

@@ -309,7 +309,7 @@ async fn calls_go_through_a_third_node_for_as_long_as_their_link_is_broken() {
         let fills = || async {
             let parts = dialer.call(&leader, fill(Priority::Move)).take(20).collect::<Vec<_>>().await;
             ensure!(parts.iter().filter(|part| matches!(part, Ok(NodeReply::Fill(_)))).count() == 20);
-            ensure!(dialer.broken_links() == [leader.address.clone()]);
+            ensure!(dialer.broken_links() == [leader.address.as_str()]);
             Ok(())
         };
         eventually("20 MiB by a detour", LONG, fills).await.unwrap();

@@ -86,6 +86,7 @@ async fn neither_a_read_that_hangs_nor_a_silent_log_is_overload() {
         pass_time(&world, 1).await;
         assert_eq!(serve.overload(), None);
     }
+    assert!(serve.lag().unwrap().of_most() > Duration::from_secs(15), "another node may do better");
     sleep(Duration::from_secs(20)).await;
     assert_eq!(serve.overload(), None);
 }
@@ -294,4 +295,41 @@ async fn the_largest_transaction_stays_in_the_tails_until_its_clients_have_read_
         }
     }
     assert_eq!(world.0.lock().reads, reads, "somebody had to catch up from the store");
+}
+
+/// Like [`run_slowly`] for so many seconds, with so many changes in each commit.
+async fn run_under_load(world: &World, changes: i64, seconds: i64) {
+    for round in 0..4 * seconds {
+        world.commit((0..changes).map(|task| put(TASKS, task, 1, -round - 1)));
+        advance(Duration::from_millis(250)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_more_than_it_can_serve_gives_some_up_and_catches_up_with_the_rest() {
+    for (changes, seconds) in [(20, 80), (40, 50)] {
+        let (world, serve, _feeds) = followers(readers_of_project_1(400)).await;
+        run_under_load(&world, changes, seconds).await;
+        assert_eq!(
+            (serve.overload().is_some(), serve.status().subscriptions),
+            (true, 400),
+            "it may be a burst"
+        );
+
+        let began = Instant::now();
+        while serve.overload().is_some() {
+            assert!(began.elapsed() < Duration::from_secs(180), "{changes}: {:?}", serve.overload());
+            run_under_load(&world, changes, 10).await;
+        }
+        assert!((100..400).contains(&serve.status().subscriptions), "{:?}", serve.status());
+        let newcomers = || {
+            join_all(
+                (2..402).map(async |n| serve.subscribe(&shape("tasks", &format!("project = {n}"))).await),
+            )
+        };
+        assert!(newcomers().await.iter().any(|it| matches!(it, Err(Refusal::Unavailable(_)))));
+
+        pass_time(&world, 150).await;
+        assert!(newcomers().await.iter().all(Result::is_ok));
+    }
 }

@@ -79,3 +79,26 @@ impl Delay {
         self.of_leader().or_else(own)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_edge_blames_itself_only_while_a_serve_node_is_healthy() {
+        for supply in [Some(Supply::Sound), Some(Supply::Uncertain), None] {
+            let mut delay = Delay::default();
+            let mut fails_at = |head, frontier| {
+                delay.note(Some(LeaderProgress { head, broadcast: head }), Some(frontier));
+                delay.note_supply(supply);
+                delay.of_edge().is_some()
+            };
+            for second in 1..=10 {
+                assert!(!fails_at(Position(second), Position(0)));
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            assert_eq!(fails_at(Position(11), Position(0)), supply == Some(Supply::Sound));
+            assert!(!fails_at(Position(11), Position(11)));
+        }
+    }
+}

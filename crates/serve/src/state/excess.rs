@@ -1,0 +1,33 @@
+//! Ends the subscriptions that are beyond the node's [capacity](crate::capacity).
+
+use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
+
+use sv_engine::Input;
+
+use super::State;
+use crate::capacity::OVER_CAPACITY;
+use crate::lag::Lag;
+
+impl State {
+    /// It is called at each tick. Those with no client go first, then those furthest behind, and then the newest.
+    pub fn end_excess(&mut self, lag: &Lag) {
+        let excess = self.capacity.tick(lag, self.engine.mark().frontier(), self.subscriptions.len());
+        if excess == 0 {
+            return;
+        }
+        tracing::warn!(
+            queries = excess,
+            "this node is not catching up, and is giving up queries: add serve nodes"
+        );
+        let mut all = Vec::from_iter(self.subscriptions.keys());
+        all.sort_by_cached_key(|&id| {
+            let has_client = self.tails[id].clients.load(Relaxed) > 0;
+            (has_client, self.engine.position_of(id), Reverse(self.subscriptions[id].made))
+        });
+        for id in all.into_iter().take(excess) {
+            self.tails[id].ended.get_or_init(|| Box::new(OVER_CAPACITY));
+            self.step(Input::Unsubscribe(id));
+        }
+    }
+}
