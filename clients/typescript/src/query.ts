@@ -17,6 +17,7 @@ export interface Overlay {
   /** No rows may be shown for now. */
   readonly isLoading: boolean
   readonly pending: readonly unknown[]
+  readonly hasGuesses: boolean
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void

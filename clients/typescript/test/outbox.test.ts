@@ -96,6 +96,19 @@ story("a write that is made while the organization changes is not filed in the n
   await Promise.all([assert.rejects(page.write().saved, /await refresh/), goOnline(api, [])])
 })
 
+story("a write is for the organization that was shown, although another tab has just switched", async (api, world) => {
+  let session = { ...ADA, company: "acme" }
+  const page = api.open(session, { token: () => tokenFor(session) })
+  await world.run(3000)
+  session = { ...ADA, company: "rival" }
+  page.write()
+  await goOnline(api, [])
+  assert.match(`${page.writes.error}`, /organization/)
+  session = { ...ADA, company: "acme" }
+  await goOnline(api, [1])
+  api.judge()
+})
+
 for (const how of ["lapsed", "offline", "offline on a later visit"]) {
   story(`a write that was made ${how} is not given to the user who signs in in another tab`, async (api, world) => {
     let cookie: Session | undefined = how === "offline" ? undefined : ADA
@@ -437,6 +450,16 @@ for (const name of ["NotReadableError", "UnknownError"]) {
     assert.match(`${second.told} ${third.told}`, /damaged/)
   })
 }
+
+story("writes are sent, and not said to be saved, if damage keeps the store from being listed", async (api, world) => {
+  api.browser.records.owners = () => Promise.reject(new Error("database disk image is malformed"))
+  const page = api.open(ADA)
+  page.write()
+  await goOnline(api, [1], 30_000)
+  await Promise.all([assert.rejects(page.write().saved, /damaged/), world.run()])
+  await goOnline(api, [1, 2])
+  assert.match(`${page.told}`, /the store is damaged/)
+})
 
 story("two tabs that cannot save do not keep each other trying", async (api, world) => {
   const pages = [api.open(ADA), api.open(ADA)]

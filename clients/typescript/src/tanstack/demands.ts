@@ -26,6 +26,8 @@ interface Demand<T> {
   waiting?: { resolve(): void; reject(error: Error): void }
   hold?: Hold
   isUnloaded?: boolean
+  /** Its live query has been told that the rows are there, although they are still `waiting`. */
+  isOwed?: boolean
 }
 
 export interface Condition {
@@ -91,6 +93,9 @@ export class Demands<T> {
     })
     this.#update()
     if (!demand.waiting) return true
+    // A list publishes nothing while it waits, and a guess must be shown offline too. The rows still come when they can.
+    demand.isOwed = !demand.isFirst && !demand.isJoin && this.holds?.isGuessing
+    if (demand.isOwed) return true
     if (demand.isJoin) demand.hold = this.holds?.take(request.subscription!, this.#base.patience, demand.isFirst)
     if (demand.hold?.isStarved && demand.plan && "supply" in demand.plan) {
       demand.plan.supply.widen()
@@ -190,9 +195,13 @@ export class Demands<T> {
 
   #arrange(): void {
     const needs = new Map<Supply<T>, Need[]>()
-    for (const [request, demand, outcome] of this.#outcomes()) {
+    const outcomes = this.#outcomes()
+    // A list lets go of its rows once it believes that it has others.
+    const isOwing = outcomes.some(([, { isOwed, isUnloaded }, outcome]) => isOwed && !isUnloaded && !outcome)
+    for (const [request, demand, outcome] of outcomes) {
+      const isSpare = demand.isUnloaded && !(isOwing && outcome === true)
       // A request that has failed the collection counts until its live query ends, which would only make it again.
-      if (demand.isUnloaded && (!(outcome instanceof Error) || isRefusable(demand, outcome))) {
+      if (isSpare && (!(outcome instanceof Error) || isRefusable(demand, outcome))) {
         this.#demands.delete(request)
         continue
       }

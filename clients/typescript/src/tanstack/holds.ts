@@ -49,6 +49,11 @@ export class Holds {
     })
   }
 
+  /** Whether the live queries are taking the guess of a pending write. */
+  get isGuessing(): boolean {
+    return Boolean(this.#guess && (this.client as LiveClient).parts().host.overlay?.hasGuesses)
+  }
+
   /**
    * A join does not wait for the sake of a guess, which must be shown while the device is offline. It may take any time
    * to load unless it keeps a commit waiting. If it `isNew`, only a commit that deletes rows counts.

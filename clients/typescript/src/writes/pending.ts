@@ -188,6 +188,10 @@ export class PendingWrites implements Writes, Overlay {
     return this.#guessed.some((entry) => !this.#recent.has(entry))
   }
 
+  get hasGuesses(): boolean {
+    return this.#guessed.length > 0
+  }
+
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows {
     if (this.#guessed.length === 0) return confirmed
     this.#draft ??= this.#replay()
@@ -317,8 +321,10 @@ export class PendingWrites implements Writes, Overlay {
     this.#drop("the token names another user than `user` does", () => present.isTorn)
     const [{ url, store }, { identity }] = [this.parts.options, present]
     const tabs = store && !("load" in store) && store.device.tabs
-    for (const { content, saved, confirmed } of this.#early.splice(0)) {
-      const added = this.#outbox.add({ ...content, author: present.author })
+    for (const { content, saved, confirmed, shown } of this.#early.splice(0)) {
+      // The token may have changed in another tab, while this one still showed the former organization.
+      const author = typeof shown === "object" && present.differences(shown).length > 0 ? shown : present.author
+      const added = this.#outbox.add({ ...content, author })
       saved.settle(added.saved)
       if (tabs) added.saved.then(() => tellEarlierTabs(tabs.name, url, identity!, added.entry)).catch(() => {})
       this.#promised.set(added.entry, confirmed)

@@ -8,6 +8,8 @@ import { decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.j
 const CALLS_AT_ONCE = 16
 /** A record is lost if it alone has failed to be read so often in a row, and for so many milliseconds. */
 const [MAX_FAILURES, FAILING_TIME] = [10, 15_000]
+/** How SQLite and IndexedDB say that their files are damaged. Any other failure of a list, such as a lock, may pass. */
+const CORRUPT = /malformed|not a database|SQLITE_(CORRUPT|NOTADB)|NotReadableError/
 
 export interface StoredEvents {
   /** Whether a record may be the present user's. Trouble with any other is left for its user to hear of. */
@@ -22,6 +24,8 @@ export class Stored {
   time = 0
   /** Whether all that the last list had of the present user's has been read. */
   isWhole = false
+  /** Why the store cannot be listed, if that is for good. No later client would find a write in it. */
+  #damage?: Error
   readonly #failing = new Map<string, { count: number; since: number }>()
 
   constructor(
@@ -32,7 +36,7 @@ export class Stored {
   /** Forgets the records that have gone, and returns the owners that must be read. */
   async list(): Promise<string[]> {
     this.isWhole = false
-    const owners = new Set((await this.records.owners()).filter(isQueued))
+    const owners = new Set((await this.#owners()).filter(isQueued))
     for (const owner of this.known.keys()) if (!owners.has(owner)) this.known.delete(owner)
     for (const owner of owners) this.time = Math.max(this.time, timeIn(owner))
     // A tab that still runs an earlier build adds to its record of format 1.
@@ -48,6 +52,7 @@ export class Stored {
   }
 
   async add(owner: string, saved: Saved): Promise<void> {
+    if (this.#damage) throw this.#damage
     const text = encode(saved)
     await this.records.write(owner, new Map([[HEAD, text]]))
     this.known.set(owner, { ...saved, text })
@@ -81,6 +86,32 @@ export class Stored {
     if (!(await this.records.write(owner, record, head))) await this.note(owner, revise)
   }
 
+  async #owners(): Promise<string[]> {
+    try {
+      const owners = await this.records.owners()
+      this.#damage = undefined
+      this.#failing.delete(WRITES)
+      return owners
+    } catch (cause) {
+      if (!CORRUPT.test(`${cause}`) || !this.#keepsFailing(WRITES)) throw cause
+      if (!this.#damage) {
+        this.#damage = new Error("the store is damaged, so any writes in it are given up, and none are saved", {
+          cause,
+        })
+        this.events.report(this.#damage)
+      }
+      return [...this.known.keys()]
+    }
+  }
+
+  #keepsFailing(
+    owner: string,
+    { count, since } = this.#failing.get(owner) ?? { count: 0, since: Date.now() },
+  ): boolean {
+    this.#failing.set(owner, { count: count + 1, since })
+    return count >= MAX_FAILURES && Date.now() - since >= FAILING_TIME
+  }
+
   async #read(owner: string, damaged: Map<string, unknown>) {
     let record: Map<string, string>
     try {
@@ -107,12 +138,11 @@ export class Stored {
     // IndexedDB gives this name only to a loss that is for good.
     if (error?.name === "NotReadableError") return true
     if (error instanceof Timeout) return false
-    const { count, since } = this.#failing.get(owner) ?? { count: 0, since: Date.now() }
+    const failing = this.#failing.get(owner)
     this.#failing.delete(owner)
     // This fails too unless the trouble is with that record alone.
     await this.records.read(WRITES)
-    this.#failing.set(owner, { count: count + 1, since })
-    return count >= MAX_FAILURES && Date.now() - since >= FAILING_TIME
+    return this.#keepsFailing(owner, failing)
   }
 
   async #mend(owner: string, cause: unknown) {

@@ -444,6 +444,30 @@ export function testCollections(version: string): void {
       assert.deepEqual([shown(top), top.get(2)?.title, one.get(2)?.title], ["ready 1,2", "guess", "guess"])
     })
 
+    test("a list shows guesses after one has removed its last row, while nothing can be loaded", async (t) => {
+      const { client, link, all } = app(t, "1", INDEXED, { transport: "sse" })
+      const writes = createWrites(client, {
+        send: () => new Promise<never>(() => {}),
+        guesses: {
+          remove: (tables) => tables.delete("cards", { id: 3 }),
+          rename: (tables) => tables.update("cards", { id: 2, title: "b" }),
+        },
+      })
+      const top = db.createLiveQueryCollection(() => all.orderBy(({ card }) => card.title).limit(3))
+      top.subscribeChanges(() => {})
+      await shows(top, "ready 1,2,3")
+      const [release, held] = [link.hold(), new Set(client.state().queries.keys())]
+      for (const name of ["remove", "rename"] as const) {
+        writes.run(name)
+        await setImmediate()
+        assert.equal(shown(top), "ready 1,2")
+      }
+      assert.equal(top.get(2)?.title, "b")
+      release()
+      await until("more has loaded", () => [...client.state().queries.keys()].some((key) => !held.has(key)))
+      assert.equal(shown(top), "ready 1,2")
+    })
+
     for (const syncMode of ["eager", "on-demand"] as const) {
       test(`the guess of TanStack DB's own write gives way to the real row, when ${syncMode}`, async (t) => {
         t.after(removeBoards)
