@@ -228,6 +228,9 @@ pub struct Hints {
     /// one value.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unique_keys: Vec<Vec<Slot>>,
+    /// Indexes start with this column, but none of them can find a range of its values. A hash index cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_ranges: bool,
 }
 
 impl Column {

@@ -362,6 +362,9 @@ BEGIN
               pg_amop, pg_operator operator
             WHERE indrelid = root AND indkey[place] = attnum AND indisvalid AND indpred IS NULL AND class.oid = indclass[place]
               AND amopfamily = opcfamily AND operator.oid = amopopr AND oprname IN ('=', '>=', '~>=~', '~~', '@>', '?') ORDER BY 1),
+          'lacks_ranges', (SELECT coalesce(bool_and(NOT EXISTS (SELECT FROM pg_opclass class, pg_amop, pg_operator operator
+              WHERE class.oid = indclass[0] AND amopfamily = opcfamily AND operator.oid = amopopr AND oprname = '>=')), false)
+            FROM pg_index WHERE indrelid = root AND indkey[0] = attnum AND indisvalid AND indpred IS NULL),
           -- An expression is NULL if the table has been dropped since the snapshot.
           'expressions', array_remove(ARRAY(SELECT pg_get_expr(indexprs, root) FROM pg_index i
             WHERE indrelid = root AND indexprs IS NOT NULL AND indisvalid AND indpred IS NULL AND EXISTS (SELECT FROM pg_depend

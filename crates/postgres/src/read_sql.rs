@@ -47,9 +47,14 @@ pub struct KeyPart {
 
 impl KeyPart {
     fn operand(&self) -> String {
-        // The cast is free, and lets a domain over an enum be compared.
-        let cast = if is_plain(&self.column) { String::new() } else { format!("::{}", self.type_name) };
-        format!("t.{}{cast}", quote(&self.column.name))
+        let column = format!("t.{}", quote(&self.column.name));
+        match self.form {
+            _ if is_plain(&self.column) => column,
+            // A table's reader may have no right to the schema in which `citext` has its name.
+            KeyForm::Lower(_) | KeyForm::Upper(_) => format!("{column}::text"),
+            // The cast is free, and lets a domain over an enum be compared.
+            _ => format!("{column}::{}", self.type_name),
+        }
     }
 
     /// A test that is true of every row that has some key, spelled so that an index can serve it. It is a template

@@ -144,7 +144,7 @@ impl Plan {
         let unindexed = of_client.filter_map(TimeCondition::column).find(|it| !it.is_indexed);
         match unindexed.and_then(|it| self.table.column(it.slot)) {
             Some(column) => Err(format!(
-                "a client can compare now() only with a column that an index starts with: create one on \"{}\", and wait a minute",
+                "a client can compare now() only with a column that a B-tree index starts with: create one on \"{}\", and wait a minute",
                 column.name
             )),
             None => Ok(()),
@@ -219,7 +219,7 @@ fn subjects(expr: &Expr, table: &Table, step: i128, (shift, rounding): (i128, i1
     match (&expr.op, &expr.arguments[..]) {
         (Op::Column { slot, ty, .. }, _) if ty.is_instant() && (rounding == 0 || step >= DAY) => {
             let (axis, is_daily) = (Axis::of(ty)?, step >= DAY || *ty == Ty::Date);
-            let is_indexed = table.column(*slot)?.indexed;
+            let is_indexed = table.column(*slot).map(|it| it.indexed && !it.hints.lacks_ranges)?;
             let grid = Grid::of_width(
                 axis,
                 if is_daily {

@@ -132,14 +132,10 @@ impl Keys {
         claims
     }
 
-    /// The keys to verify a token with. An unknown id may mean that the issuer has just rotated its keys, so
-    /// this first waits for the JWKS to be read again.
-    async fn for_id(&self, id: Option<&String>) -> Result<KeySet, Problem> {
-        let mut current = self.current.clone();
-        let keys = current.borrow_and_update().clone();
-        let Some(stale) = self.stale.as_ref().filter(|_| keys.for_id(id).next().is_none()) else {
-            return Ok(keys);
-        };
+    /// Waits for the JWKS to be read again, if it has not been since `current` was last looked at. A shared secret
+    /// gives `None`.
+    async fn renewed(&self, mut current: watch::Receiver<KeySet>) -> Result<Option<KeySet>, Problem> {
+        let Some(stale) = &self.stale else { return Ok(None) };
         stale.notify_one();
         let _waiting = self
             .waiting
@@ -147,7 +143,7 @@ impl Keys {
             .map_err(|_| Problem::Unavailable("the token's key is not known yet"))?;
         let is_late = timeout(MIN_REFRESH + FETCH_TIME, current.changed()).await.is_err();
         let keys = current.borrow().clone();
-        Ok(KeySet { is_outdated: keys.is_outdated || is_late, ..keys })
+        Ok(Some(KeySet { is_outdated: keys.is_outdated || is_late, ..keys }))
     }
 }
 
@@ -211,13 +207,40 @@ impl Tokens {
         if id.as_ref().is_some_and(|id| id.len() > MAX_KEY_ID_BYTES) {
             return Err(refused("is not signed with a known key"));
         }
-        let keys = self.keys.for_id(id.as_ref()).await?;
-        if keys.keys.is_empty() {
+        let mut current = self.keys.current.clone();
+        let mut keys = current.borrow_and_update().clone();
+        let mut claims = self.signed_claims(token, id.as_ref(), &keys)?;
+        // The issuer may have just rotated its keys, and need not have given the new one an id of its own.
+        if claims.is_none()
+            && let Some(renewed) = self.keys.renewed(current).await?
+        {
+            keys = renewed;
+            claims = self.signed_claims(token, id.as_ref(), &keys)?;
+        }
+        if let Some(claims) = claims {
+            return read_claims(claims);
+        } else if keys.keys.is_empty() {
             return Err(Problem::Unavailable("this node has no keys to check tokens with"));
         }
-        for VerifyingKey { key, .. } in keys.for_id(id.as_ref()) {
+        // A 401 would end the client's stream, and applications often sign the user out for one.
+        if keys.is_outdated && !keys.keys.iter().any(|key| id.is_some() && key.id == id) {
+            return Err(Problem::Unavailable(
+                "the token's key is not known, and the issuer's keys cannot be read",
+            ));
+        }
+        Err(refused("is not signed with a known key"))
+    }
+
+    /// It is `None` if none of the keys has signed the token.
+    fn signed_claims(
+        &self,
+        token: &str,
+        id: Option<&String>,
+        keys: &KeySet,
+    ) -> Result<Option<Arc<Value>>, Problem> {
+        for VerifyingKey { key, .. } in keys.for_id(id) {
             match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {
-                Ok(verified) => return read_claims(self.keys.remember(&keys, token, verified.claims)),
+                Ok(verified) => return Ok(Some(self.keys.remember(keys, token, verified.claims))),
                 Err(ErrorKind::ImmatureSignature) => return Err(refused("is not valid yet")),
                 Err(ErrorKind::InvalidIssuer) => return Err(refused("is not from --jwt-issuer")),
                 Err(ErrorKind::InvalidAudience) => return Err(refused("is not for --jwt-audience")),
@@ -227,13 +250,7 @@ impl Tokens {
                 Err(_) => {}
             }
         }
-        // A 401 would end the client's stream, and applications often sign the user out for one.
-        if keys.is_outdated && !keys.keys.iter().any(|key| id.is_some() && key.id == id) {
-            return Err(Problem::Unavailable(
-                "the token's key is not known, and the issuer's keys cannot be read",
-            ));
-        }
-        Err(refused("is not signed with a known key"))
+        Ok(None)
     }
 
     fn validation(&self, key: &DecodingKey) -> Validation {

@@ -350,3 +350,20 @@ async fn a_thousand_tags_are_read_a_few_at_a_time_while_rows_move_between_them()
     assert_eq!(of_one_client, 32.0);
     scene.judge().await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_citext_is_a_key_even_if_its_extension_has_a_private_schema() -> Result<()> {
+    let schema = "CREATE SCHEMA extensions; CREATE EXTENSION citext SCHEMA extensions;
+        CREATE DOMAIN address AS extensions.citext;
+        CREATE TABLE t (id int PRIMARY KEY, email extensions.citext, other address);
+        CREATE INDEX ON t (lower(email::text)); CREATE INDEX ON t (lower(other::text));
+        INSERT INTO t VALUES (1, 'Ann@X.test', 'Ann@X.test'), (2, 'Bob@X.test', 'Bob@X.test')";
+    let scene = Scene::start(schema).await?;
+    for filter in ["email = 'ANN@x.test'", "email = ANY ('{ann@x.test,nobody}')", "other = 'ann@X.test'"] {
+        let response = scene.ask("GET", &Query::new("t", filter), &[("offset", "-1")]).await?;
+        assert_eq!(response.status(), 200, "{filter}");
+        let rows = response.text().await?;
+        assert!(rows.contains("Ann@X.test") && !rows.contains("Bob"), "{filter}: {rows}");
+    }
+    Ok(())
+}

@@ -359,4 +359,7 @@ async fn published_keys_rotate_and_cannot_be_used_as_secrets() {
     publish("new", &new);
     assert_eq!(status(&token("new", &new)).await, 200);
     assert_eq!(status(&token("old", &old)).await, 401);
+    // An issuer can also replace a key and keep its id.
+    publish("new", &old);
+    assert_eq!([status(&token("new", &old)).await, status(&token("new", &new)).await], [200, 401]);
 }

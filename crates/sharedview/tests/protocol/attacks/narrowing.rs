@@ -184,3 +184,20 @@ async fn a_subset_that_chooses_its_own_keys_pays_for_their_bytes_under_a_lookup_
     let path = format!("/v1/shapes/open?offset=-1&where=id+IN+({many})&subset__where=label=5");
     assert_eq!([me.get(&path).await.status, me.get(&path).await.status], [200, 429]);
 }
+
+#[tokio::test]
+async fn a_clients_time_filter_needs_an_index_that_finds_a_range() {
+    let tables =
+        "CREATE TABLE visits (id int PRIMARY KEY, owner int, sorted timestamptz, hashed timestamptz);
+        CREATE INDEX ON visits (sorted); CREATE INDEX ON visits USING hash (sorted);
+        CREATE INDEX ON visits (owner, hashed); CREATE INDEX ON visits USING hash (hashed)";
+    let shapes =
+        r#"shapes.visits = { table = "visits", where = "owner = $1", params = [{ claim = "sub" }] }"#;
+    let (world, _file) = world_with(shapes, tables, &["--jwt-secret", KEY]).await;
+    let me = user(&world, json!({}));
+    let get =
+        async |column: &str| me.get(&format!("/v1/shapes/visits?offset=-1&where={column}%3Cnow()")).await;
+    assert_eq!(get("sorted").await.status, 200);
+    let refusal = get("hashed").await;
+    assert!(refusal.status == 400 && format!("{refusal:?}").contains("B-tree"), "{refusal:?}");
+}
