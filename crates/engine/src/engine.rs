@@ -283,12 +283,14 @@ impl Engine {
     }
 
     pub fn statistics(&self) -> Statistics {
-        let Shared { tuning, views, empty, own_rows, .. } = self.shared();
+        let Shared { tuning, views, empty, own_rows, oversized, .. } = self.shared();
         let (limits, subscriptions) = (&tuning.limits, self.workers.subscription_count());
         Statistics {
             subscriptions,
             views: views.count(),
             view_bytes: views.bytes() + views.private.bytes(),
+            related_bytes: views.orders.bytes() + views.private_orders.bytes() + oversized.bytes(),
+            dropped_view_bytes: views.dropped_bytes(),
             view_history_bytes: views.history_bytes(),
             empty_group_bytes: empty.bytes(),
             own_row_bytes: own_rows.bytes(),

@@ -270,6 +270,10 @@ pub struct Statistics {
     pub subscriptions: usize,
     pub views: usize,
     pub view_bytes: usize,
+    /// What is kept about groups of related rows, beside their views.
+    pub related_bytes: usize,
+    /// Views that have been dropped, and that are being freed a part at a time.
+    pub dropped_view_bytes: usize,
     pub view_history_bytes: usize,
     pub empty_group_bytes: usize,
     /// The subscriptions' own groups that are kept in memory for joins.

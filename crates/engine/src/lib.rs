@@ -71,6 +71,7 @@ mod move_quotas;
 mod moved_rows;
 mod moves;
 mod operator;
+mod oversized;
 mod page_size;
 mod patience;
 mod pipelines;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_model::{Cursor, Group, Item, Key, Position, Priority, Want};
+use sv_model::{Cursor, Group, Item, Key, Position, Priority, TableId, Want};
 
 use crate::ids::{FamilyId, LoadId, Map, Set, SubscriptionId, ViewId, WorkerId};
 use crate::interface::{ReadRequest, Reason};
@@ -109,8 +109,8 @@ impl Load {
         self.views[place].retain(|other| *other != view);
     }
 
-    pub fn view_count(&self) -> usize {
-        self.views.iter().map(Vec::len).sum()
+    pub fn views(&self) -> impl Iterator<Item = ViewId> {
+        self.views.iter().flatten().copied()
     }
 
     pub fn request(&self, after: Option<Cursor>) -> ReadRequest {
@@ -207,7 +207,8 @@ impl Loads {
         // One read extends all the views, since each ignores the changes that it already has.
         let history =
             Span { after: from, through: missing.clone().map(|(_, view)| view.since).max().unwrap_or(from) };
-        let mut wanted = BTreeMap::<Lack, BTreeMap<Group, BTreeSet<ViewId>>>::new();
+        // No load has the rows of two tables, or a lock on one would hold up those who wait for the other.
+        let mut wanted = BTreeMap::<(Lack, Option<TableId>), BTreeMap<Group, BTreeSet<ViewId>>>::new();
         let (mut hastened, is_apart) = (Vec::new(), self.apart.remove(&asker.task));
         for (id, view) in missing {
             let rows = (!view.is_loaded).then_some(Lack::Rows { at: view.began });
@@ -237,7 +238,7 @@ impl Loads {
                     }
                     None => {
                         _ = wanted
-                            .entry(lack)
+                            .entry((lack, is_of_rows.then(|| views.table_of(view))))
                             .or_default()
                             .entry(views.group_of(view))
                             .or_default()
@@ -246,7 +247,7 @@ impl Loads {
                 }
             }
         }
-        let begin = |(lack, groups): (Lack, BTreeMap<Group, BTreeSet<ViewId>>)| {
+        let begin = |((lack, _), groups): (_, BTreeMap<Group, BTreeSet<ViewId>>)| {
             let (groups, views): (Vec<_>, Vec<_>) =
                 groups.into_iter().map(|(group, ids)| (group, Vec::from_iter(ids))).unzip();
             self.begin(Load::new(asker, lack, (groups.into(), views), limits.page_bytes), [asker.task])

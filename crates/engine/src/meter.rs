@@ -49,6 +49,14 @@ impl Meter {
 
 pub struct Charge(Meter, usize);
 
+impl Charge {
+    pub fn set(&mut self, bytes: usize) {
+        if bytes != self.1 {
+            self.0.0.own.fetch_add(bytes.wrapping_sub(std::mem::replace(&mut self.1, bytes)), Relaxed);
+        }
+    }
+}
+
 impl Drop for Charge {
     fn drop(&mut self) {
         self.0.0.own.fetch_sub(self.1, Relaxed);

@@ -353,7 +353,7 @@ impl<'a> Probe<'a> {
 
     /// Whether one of the rows behind a value is present and passes the subscription's part of the filter.
     pub fn is_supported(&self, select: SelectId, supports: &Supports) -> Result<bool, EvalError> {
-        any(supports.iter(), |(rest, versions)| {
+        any(supports.around(self.position), |(rest, versions)| {
             self.step();
             let is_tested = !self.is_listing || self.filter_work.get() <= MOST_LISTING_WORK;
             let exact = Probe { is_listing: false, ..*self };
@@ -404,7 +404,7 @@ impl<'a> Probe<'a> {
     fn has_two_rows(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
         let mut first: Option<Row> = None;
         self.any_supports(select, value, &mut |supports| {
-            any(supports.iter(), |(rest, versions)| {
+            any(supports.around(self.position), |(rest, versions)| {
                 self.step();
                 let row = rest.as_deref().expect("the select is not keyed");
                 Ok(versions.present_at(self.position)

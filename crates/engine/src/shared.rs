@@ -9,6 +9,7 @@ use crate::empty_groups::EmptyGroups;
 use crate::group_sizes::GroupSizes;
 use crate::ids::PlanId;
 use crate::loads::Loads;
+use crate::oversized::Oversized;
 use crate::plans::Plans;
 use crate::routing::Router;
 use crate::summaries::Summaries;
@@ -31,6 +32,7 @@ pub struct Shared {
     pub summaries: Summaries,
     pub tallies: Tallies,
     pub sizes: GroupSizes,
+    pub oversized: Oversized,
     pub plans: Plans,
     pub loads: Loads,
 }
@@ -54,6 +56,7 @@ impl Shared {
             summaries,
             tallies: Tallies::default(),
             sizes,
+            oversized: Oversized::default(),
             plans,
             loads,
         }

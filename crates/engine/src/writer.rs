@@ -210,6 +210,7 @@ impl Writer {
             own_rows,
             summaries,
             tallies,
+            oversized,
             loads,
             ..
         } = &mut self.shared;
@@ -225,6 +226,7 @@ impl Writer {
         tallies.tick(plans, views, empty);
         empty.shrink_to(tuning.limits.empty_group_bytes());
         empty.directories.tick();
+        oversized.tick(tuning);
         own_rows.tick(plans, tuning.limits.view_bytes.saturating_sub(views.bytes()));
         // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
         if worker.now - self.holds_renewed > tuning.limits.lease / 4 {
@@ -312,14 +314,18 @@ impl Writer {
     /// Takes in a load's page, and asks for the next. After an error the caller must [fail](Writer::fail_load) the load.
     pub fn run_load(&mut self, worker: &mut Worker, task: Task, budget: &mut Budget) -> Result<(), Reason> {
         let Job::Load(id) = task.job else { panic!("it is not the task of a load") };
-        let Shared { loads, views, tuning, .. } = &mut self.shared;
+        let Shared { loads, views, oversized, tuning, .. } = &mut self.shared;
         let Some(load) = loads.get_mut(id) else { return Ok(()) };
         let answer = worker.reads.take(task).expect("a load is woken by its page");
         budget.charge(4 * answer.page.items.len());
-        match load.take_page(views, answer, tuning)? {
+        let outcome = load.take_page(views, answer, tuning);
+        if let Err(Reason::RelatedRowsTooLarge) = outcome {
+            oversized.note(views, load.views());
+        }
+        match outcome? {
             None => {
                 worker.counters.views_extended +=
-                    if load.is_of_rows() { 0 } else { load.view_count() as u64 };
+                    if load.is_of_rows() { 0 } else { load.views().count() as u64 };
                 self.end_load(worker, id, true);
             }
             after => worker.read(task, load.request(after)),

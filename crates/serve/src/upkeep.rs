@@ -89,7 +89,8 @@ impl Upkeep {
         metrics::gauge!("sharedview_serve_position").set(state.engine.mark().frontier().0 as f64);
         metrics::gauge!("sharedview_subscriptions").set(statistics.subscriptions as f64);
         metrics::gauge!("sharedview_views").set(statistics.views as f64);
-        metrics::gauge!("sharedview_view_bytes").set(statistics.view_bytes as f64);
+        metrics::gauge!("sharedview_view_bytes")
+            .set((statistics.view_bytes + statistics.related_bytes + statistics.dropped_view_bytes) as f64);
         metrics::gauge!("sharedview_view_history_bytes").set(statistics.view_history_bytes as f64);
         metrics::gauge!("sharedview_empty_group_bytes").set(statistics.empty_group_bytes as f64);
         metrics::gauge!("sharedview_own_row_bytes").set(statistics.own_row_bytes as f64);

@@ -12,9 +12,9 @@ use std::sync::Arc;
 use sv_model::{Cursor, Group, Key, Position, Priority, Row, Xid, planted};
 
 use super::events::Candidates;
-use super::groups::SortedGroups;
 use super::lookup::Trace;
 use super::needs::{MOST_ROWS, Read};
+use super::orders::{NO_ROOM, Pin, SortedGroups, UNSORTED};
 use super::pages::{Page, cut};
 use super::parties::{Cause, Due, Lack, Notice, Parties, Worked, sides};
 use super::private::Private;
@@ -79,6 +79,8 @@ struct Wanted {
     missing: Vec<(FamilyId, Key)>,
     views: Vec<ViewId>,
     waits: usize,
+    /// The orders of a step that has paused in its sorting.
+    pins: Vec<Pin>,
 }
 
 /// Views to hydrate from a position.
@@ -156,6 +158,15 @@ impl Follower {
         self.opening.is_some()
     }
 
+    pub fn is_sorting(&self) -> bool {
+        self.wanted.as_ref().is_some_and(|wanted| !wanted.pins.is_empty())
+    }
+
+    /// Whether so many transactions and events wait for it that it had better catch up.
+    pub fn has_long_backlog(&self) -> bool {
+        self.outer.len() + self.due.len() > MOST_ROWS / 16
+    }
+
     /// Has it open again as a private follower, if it can. One that is already delivering must fall behind instead.
     pub fn retry(&mut self) -> bool {
         self.must_reopen = self.private.is_none() && (self.is_opening() || !self.is_live());
@@ -163,7 +174,8 @@ impl Follower {
     }
 
     /// Opens where it is, with these groups in place of the shared views. It must not be asking for anything.
-    pub fn reopen(&mut self, private: Box<Private>, parties: &mut Parties) {
+    pub fn reopen(&mut self, mut private: Box<Private>, parties: &mut Parties) {
+        private.is_live = self.is_live();
         parties.make_private(self.id);
         (self.private, self.opening) = (Some(private), Some(Box::default()));
         (self.must_reopen, self.due, self.wanted) = Default::default();
@@ -349,6 +361,8 @@ impl Follower {
                 break (Turn::Paused, None);
             } else if let Some(missing) = self.step(reader, position, common, budget)? {
                 break (Turn::Waiting, Some(missing));
+            } else if self.is_sorting() {
+                break (Turn::Paused, None);
             }
         };
         if self.opening.is_none() && self.private.is_none() {
@@ -465,7 +479,7 @@ impl Follower {
     /// `views` are those that it has read so far.
     fn wait_for(&mut self, (missing, from): Missing, views: Vec<ViewId>) -> Result<Option<Wait>, Reason> {
         let waits = self.wanted.as_ref().map_or(0, |wanted| wanted.waits) + usize::from(!self.is_live());
-        self.wanted = Some(Wanted { missing: missing.clone(), views, waits }.into());
+        self.wanted = Some(Wanted { missing: missing.clone(), views, waits, pins: Vec::new() }.into());
         if waits > MOST_WAITS { Err(Reason::TooSlow) } else { Ok(Some(Wait::Views((missing, from)))) }
     }
 
@@ -502,9 +516,10 @@ impl Follower {
         if visible.is_none() && !trace.borrow().missing.is_empty() {
             self.look_ahead(reader, position, common, &trace);
         }
-        let Trace { missing, missing_from, lacking, views: read, watches, next_flip, work, .. } =
+        let Trace { missing, missing_from, lacking, views: read, watches, next_flip, work, pins, .. } =
             trace.take();
         budget.charge(8 + 4 * taken + work);
+        self.wanted.iter_mut().for_each(|wanted| wanted.pins = Vec::new());
         let cause = cause_at(position, &self.outer, &self.due);
         if let Some(to_read) = to_read.filter(|_| !lacking.is_empty()) {
             *to_read = lacking;
@@ -517,7 +532,15 @@ impl Follower {
             });
             return self.wait_for((missing, from), read);
         }
-        let outcome = outcome.map_err(Reason::FilterFailed)?;
+        let outcome = match outcome {
+            Err(error) if error == UNSORTED => {
+                let wanted = self.wanted.get_or_insert_default();
+                (wanted.views, wanted.pins) = (read, pins);
+                return Ok(None);
+            }
+            Err(error) if error == NO_ROOM => return Err(Reason::NoRoomForViews),
+            outcome => outcome.map_err(Reason::FilterFailed)?,
+        };
         let read = match (&self.opening, tests_all) {
             (Some(_), _) => Read::SoFar(watches),
             (None, false) => Read::More(watches),

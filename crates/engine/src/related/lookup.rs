@@ -13,6 +13,7 @@ use sv_model::{Group, Key, Position, Row, Xid, planted};
 use sv_query::{EvalError, Keys, Params, Plan, RelationPlan, SelectId, Subqueries};
 
 use super::alarms::Timed;
+use super::orders::Pin;
 use super::visible::Visible;
 use super::watches::Watch;
 use crate::budget::filter_units;
@@ -48,6 +49,9 @@ pub struct Trace {
     pub next_flip: Option<(Position, Xid)>,
     pub work: usize,
     filter_work: usize,
+    sorting_work: usize,
+    /// The orders that they have used.
+    pub pins: Vec<Pin>,
 }
 
 impl Trace {
@@ -78,11 +82,6 @@ pub struct Lookup<'a> {
     /// How often it has read the clock, and for each select what the next ticks that the views already have will cross.
     readings: Cell<usize>,
     crossings: RefCell<Map<SelectId, Crossings>>,
-}
-
-/// The row that a view has for a primary key at a position.
-pub fn row_at(supports: &Supports, position: Position) -> Option<&Arc<Row>> {
-    supports.iter().find(|(_, versions)| versions.present_at(position))?.0.as_ref()
 }
 
 impl<'a> Lookup<'a> {
@@ -194,6 +193,36 @@ impl<'a> Lookup<'a> {
         self.trace.borrow_mut().work += work;
     }
 
+    pub fn spend_on_sorting(&self, work: usize) {
+        self.spend(work);
+        self.trace.borrow_mut().sorting_work += work;
+    }
+
+    /// A step repeats its other work whenever it is tried again, so it may sort for at least as long.
+    pub fn may_sort(&self) -> bool {
+        let Trace { work, sorting_work, .. } = *self.trace.borrow();
+        !self.views.tuning.sorting_work.is_reached_by(sorting_work.saturating_sub(work - sorting_work))
+    }
+
+    pub fn pin(&self, pin: &Pin) {
+        self.trace.borrow_mut().pins.push(pin.clone());
+    }
+
+    pub fn lacks_views(&self) -> bool {
+        let trace = self.trace.borrow();
+        !trace.missing.is_empty() || !trace.lacking.is_empty()
+    }
+
+    /// The row that a view has for a primary key.
+    pub fn row_in(&self, supports: &'a Supports) -> Option<&'a Arc<Row>> {
+        let mut kinds = supports.around(self.position).enumerate();
+        let present = kinds.find(|(passed, (_, versions))| {
+            self.spend(usize::from(*passed > 1));
+            versions.present_at(self.position)
+        });
+        present?.1.0.as_ref()
+    }
+
     fn watch(&self, watch: Watch) {
         if self.is_watched {
             self.trace.borrow_mut().watches.push(watch);
@@ -260,8 +289,8 @@ impl<'a> Lookup<'a> {
         supports: &'a Supports,
         mut test: impl FnMut(Option<&'a Row>) -> bool,
     ) -> Result<bool, EvalError> {
-        self.spend(supports.count());
-        for (rest, _) in supports.iter().filter(|(_, versions)| versions.present_at(self.position)) {
+        let kinds = supports.around(self.position).inspect(|_| self.spend(1));
+        for (rest, _) in kinds.filter(|(_, versions)| versions.present_at(self.position)) {
             if rest.as_deref().map_or(Ok(true), |row| self.matches(select, row))? && test(rest.as_deref()) {
                 return Ok(true);
             }
@@ -302,7 +331,7 @@ impl Subqueries for Lookup<'_> {
         for view in self.holders(select, value)?.into_iter().filter_map(|id| self.views.get(id)) {
             self.spend(1);
             let Some(supports) = view.values.get(value.encoded()) else { continue };
-            self.note_flip(view, supports.iter().filter_map(|(_, it)| it.flips(self.later()).next()).min());
+            self.note_flip(view, supports.next_flip(self.later()));
             if self.is_supported(select, supports, |row| !needs_two || *first.get_or_insert(row) != row)? {
                 is_found = true;
                 break;

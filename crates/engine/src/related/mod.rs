@@ -19,6 +19,7 @@ mod follower;
 mod groups;
 mod lookup;
 mod needs;
+mod orders;
 mod pages;
 mod parties;
 mod private;
@@ -54,6 +55,8 @@ struct Entry {
     is_woken: bool,
     /// Where it counts in [`Followers::held`].
     held_at: Option<Position>,
+    /// The last tick at which its opening took a page of private groups.
+    opened_further: u64,
 }
 
 /// The followers of one worker's subscriptions. One that answers a request has that request's id.
@@ -97,7 +100,8 @@ impl Followers {
             self.live.insert(of, id);
             self.common.effects.push(Effect::Live { subscription: of, since: at });
         }
-        self.entries.insert(id, Entry { follower, task, is_woken: false, held_at: None }.into());
+        self.entries
+            .insert(id, Entry { follower, task, is_woken: false, held_at: None, opened_further: 0 }.into());
         self.wake(worker, id);
     }
 
@@ -279,16 +283,22 @@ impl Followers {
         id: RequestId,
         budget: &mut Budget,
     ) {
-        let Some(Entry { follower, task, is_woken, .. }) = self.entries.get_mut(&id).map(Box::as_mut) else {
+        let Some(Entry { follower, task, is_woken, opened_further, .. }) =
+            self.entries.get_mut(&id).map(Box::as_mut)
+        else {
             return;
         };
         *is_woken = false;
+        let is_opening = follower.is_opening();
         if let Some(private) = &mut follower.private {
             // A watch that it began inside a transaction would miss the first parts.
             if worker.reads.is_reading(*task) || worker.park_until_commit(shared, *task) {
                 return;
             }
-            worker.reads.take(*task).into_iter().for_each(|answer| private.take_page(answer.page));
+            if let Some(answer) = worker.reads.take(*task) {
+                private.take_page(answer.page);
+                *opened_further = if is_opening { shared.tick } else { *opened_further };
+            }
         }
         let reader = worker.reader(shared, follower.subscription).ok_or(Reason::Ended);
         let (turn, wait) = match reader.and_then(|reader| follower.run(reader, &mut self.common, budget)) {
@@ -297,6 +307,9 @@ impl Followers {
         };
         *is_woken = turn == Turn::Paused;
         match wait {
+            Some(Wait::Views((views, _))) if shared.oversized.rules_out(&views, &shared.tuning) => {
+                return self.retry_or_fail(worker, live, id, Reason::RelatedRowsTooLarge);
+            }
             Some(Wait::Views((views, from))) if !worker.park_until_commit(shared, *task) => {
                 // Nobody is charged, since a group may have rows that the subscription must know nothing of.
                 let asker = Asker { task: *task, priority: follower.priority(), subscription: None };
@@ -307,6 +320,7 @@ impl Followers {
         }
         let held_at = follower.held_at().filter(|_| follower.is_live());
         match turn {
+            Turn::Paused if follower.is_sorting() => worker.scheduler.postpone(*task),
             Turn::Paused => worker.scheduler.wake(*task),
             Turn::Waiting => {}
             Turn::Finished if follower.is_live() => _ = self.busy.remove(&id),
@@ -363,12 +377,14 @@ impl Followers {
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live<'_>) {
         (self.pinned, self.common.candidates, self.common.last_events) = Default::default();
         self.common.parties.tick();
-        self.common.sorted.retain(|view| shared.views.get(view).is_some());
+        self.common.sorted.tick(&shared.views);
         self.leftovers.retain(|_, (tick, _)| shared.tick < *tick + shared.tuning.sweep.ticks());
         for id in Vec::from_iter(self.busy.iter().copied()) {
-            let follower = &self.entries[&id].follower;
+            let Entry { follower, opened_further, .. } = &*self.entries[&id];
             let position = follower.held_at().unwrap_or(shared.frontier());
-            if follower.is_live() && position < shared.horizon.position {
+            // Hidden rows can take any time to pass, and one that fell behind would only have to pass them again.
+            let is_excused = *opened_further >= shared.horizon.tick && !follower.has_long_backlog();
+            if follower.is_live() && position < shared.horizon.position && !is_excused {
                 self.fail(worker, live, id, Reason::TooSlow);
             } else if worker.subscriptions.get(follower.subscription).is_some() {
                 let views = Vec::from_iter(follower.pinned(&shared.views, &self.common.parties));

@@ -14,8 +14,8 @@ use smallvec::SmallVec;
 use sv_model::{Cursor, Group, Item, Page, Position, Priority, Want, Xid};
 use sv_query::Plan;
 
-use super::groups::SortedGroups;
 use super::lookup::{Lookup, Trace};
+use super::orders::SortedGroups;
 use super::references::References;
 use super::visible::Visible;
 use super::watches::Watch;
@@ -101,6 +101,7 @@ impl Reading {
 
 #[derive(Default)]
 pub struct Private {
+    pub is_live: bool,
     pub visible: Visible,
     pub sorted: SortedGroups,
     /// The groups that the present step has needed, and that it has yet to begin.
@@ -244,9 +245,11 @@ impl Private {
     fn check_size(&mut self, Reader { views, .. }: Reader<'_>, bytes: usize) -> Result<(), Reason> {
         self.charge = None;
         self.charge = Some(views.private.charge(self.visible.bytes));
+        // A live follower opens beside its first sync. If only one fits, the request must be the one that is refused.
+        let reserve = if self.is_live { views.tuning.limits.related_bytes() } else { 0 };
         if bytes > views.tuning.limits.related_bytes() {
             Err(Reason::RelatedRowsTooLarge)
-        } else if views.private.bytes() > views.tuning.limits.private_bytes() {
+        } else if views.private.bytes() > views.tuning.limits.private_bytes() + reserve {
             Err(Reason::NoRoomForViews)
         } else {
             Ok(())

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use sv_model::{Key, Position, Row, planted};
 use sv_query::EvalError;
 
-use super::groups::{Found, SortedGroups, limit_of, row_of};
+use super::groups::{Found, limit_of, row_of};
 use super::lookup::{Lookup, Trace};
+use super::orders::SortedGroups;
 use super::visible::Visible;
 use crate::ids::{Map, ViewId};
 use crate::probe::Reader;

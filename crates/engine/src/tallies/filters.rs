@@ -75,7 +75,7 @@ pub fn is_supported(plan: &SharedPlan, params: &Params, supports: &Supports, at:
     let passes = |row| {
         plan.plan.selects[Plan::OUTER + 1].matches_reached(row, params, &Reached::default()) == Ok(true)
     };
-    supports.iter().any(|(rest, versions)| versions.present_at(at) && rest.as_deref().is_none_or(passes))
+    supports.around(at).any(|(rest, versions)| versions.present_at(at) && rest.as_deref().is_none_or(passes))
 }
 
 /// Whether such a view leads the subscription to a group.

@@ -45,6 +45,11 @@ impl Limits {
         self.view_bytes / 8
     }
 
+    /// The orders of shared groups of related rows. Those of private groups may take as much again.
+    pub(crate) fn order_bytes(&self) -> usize {
+        self.view_bytes / 4
+    }
+
     /// The groups that subscriptions keep for themselves, since they have too many hidden rows to share.
     pub(crate) fn private_bytes(&self) -> usize {
         self.view_bytes / 2
@@ -358,6 +363,8 @@ tuning! {
 
         /// A group with more rows than this is kept in the order of each relation that takes only its first rows.
         sorted_group_rows: fixed(16) >= 0,
+        /// At first such an order keeps this many places more than twice its limit.
+        spare_places: fixed(256) >= 1,
         /// A subscription that must wait for views also asks for those of this many later transactions.
         related_lookahead: work(128) >= 0 or to gain 16,
         /// Once it watches this many more things than twice what it needed, it finds out which it still needs.

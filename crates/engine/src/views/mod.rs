@@ -12,6 +12,7 @@
 
 mod family;
 mod holders;
+mod lifetimes;
 mod long_rows;
 mod private;
 mod supports;
@@ -29,7 +30,7 @@ use self::family::{Family, FamilyName};
 pub use self::long_rows::LongRows;
 pub use self::private::PrivateView;
 pub use self::supports::Supports;
-use self::view::DELTA_BYTES;
+use self::view::{DELTA_BYTES, value_bytes};
 pub use self::view::{Delta, Hold, Support, View};
 use crate::budget::Budget;
 use crate::ids::{FamilyId, Map, ViewId};
@@ -56,6 +57,14 @@ pub struct Horizon {
     pub tick: u64,
 }
 
+/// A dropped view whose values have yet to leave their family's reverse index.
+struct Dropped {
+    family: FamilyId,
+    id: ViewId,
+    values: Entries<Supports>,
+    bytes: usize,
+}
+
 #[derive(Default)]
 pub struct Views {
     families: SlotMap<FamilyId, Family>,
@@ -68,12 +77,16 @@ pub struct Views {
     to_trim: VecDeque<(Position, ViewId)>,
     /// All views, in the order in which they are next checked for being in use.
     to_check: VecDeque<ViewId>,
-    /// Dropped views whose values have yet to leave their family's reverse index.
-    dropped: Vec<(FamilyId, ViewId, Entries<Supports>)>,
+    dropped: Vec<Dropped>,
+    dropped_bytes: usize,
     value_bytes: usize,
     deltas: usize,
     /// Counts the [`PrivateView`]s of all workers.
     pub private: Meter,
+    /// Counts the orders in which all workers keep shared groups of related rows.
+    pub orders: Meter,
+    /// The same for private groups, whose followers cannot drop shared orders to make room.
+    pub private_orders: Meter,
     pub long_rows: LongRows,
     pub tuning: Arc<Tuning>,
 }
@@ -93,6 +106,10 @@ impl Views {
 
     pub fn bytes(&self) -> usize {
         self.value_bytes + self.history_bytes()
+    }
+
+    pub fn dropped_bytes(&self) -> usize {
+        self.dropped_bytes
     }
 
     pub fn history_bytes(&self) -> usize {
@@ -137,6 +154,10 @@ impl Views {
     pub fn related_bytes(&self, id: ViewId) -> usize {
         let view = self.get(id).filter(|view| self.families[view.family].select().term.is_none());
         view.map_or(0, |view| view.bytes)
+    }
+
+    pub fn table_of(&self, view: &View) -> TableId {
+        self.families[view.family].select().table
     }
 
     pub fn group_of(&self, view: &View) -> Group {
@@ -280,7 +301,7 @@ impl Views {
     pub fn load(&mut self, id: ViewId, row: &Row) {
         let Some(view) = self.views.get_mut(id) else { return };
         assert!(!view.is_loaded, "a view is loaded once");
-        let family = &mut self.families[view.family];
+        let (family, bytes_before) = (&mut self.families[view.family], self.value_bytes);
         if let Some(support) = family.support(&view.key, Some(row)) {
             self.value_bytes -= view.bytes;
             let rest = support.rest.map(Arc::new);
@@ -288,6 +309,7 @@ impl Views {
             view.update(id, &mut family.holders, (&support.value, &rest), |versions| versions.load());
             self.value_bytes += view.bytes;
         }
+        self.make_up_for_growth(bytes_before);
     }
 
     pub fn finish_loading(&mut self, id: ViewId) {
@@ -323,7 +345,7 @@ impl Views {
         let Some(since) = since.filter(|since| span.contains(*since)) else { return };
         // Trimming may have stopped halfway through the transaction at `since`.
         while self.trim_one(id, since) {}
-        let view = &mut self.views[id];
+        let (view, bytes_before) = (&mut self.views[id], self.value_bytes);
         let holders = &mut self.families[view.family].holders;
         self.value_bytes -= view.bytes;
         for change in changes.into_iter().rev().filter(|change| change.position <= since) {
@@ -340,6 +362,7 @@ impl Views {
         if !view.deltas.is_empty() {
             self.to_trim.push_back((self.frontier, id));
         }
+        self.make_up_for_growth(bytes_before);
     }
 
     /// Keeps one view's history for a reader. Other views go on being trimmed.
@@ -355,7 +378,13 @@ impl Views {
         self.value_bytes -= view.bytes;
         self.deltas -= view.deltas.len();
         self.families[view.family].views.remove(&view.key);
-        self.dropped.push((view.family, id, view.values.into_entries()));
+        self.dropped_bytes += view.bytes;
+        self.dropped.push(Dropped {
+            family: view.family,
+            id,
+            values: view.values.into_entries(),
+            bytes: view.bytes,
+        });
         self.free_if_unused(view.family);
     }
 
@@ -388,17 +417,31 @@ impl Views {
         held.sort_unstable();
         held.dedup();
         self.to_trim.extend(held.into_iter().map(|id| (self.frontier, id)));
-        while let Some((family, id, values)) = self.dropped.last_mut()
-            && budget.spend(1).is_some()
-        {
-            match (values.next(), self.families.get_mut(*family)) {
-                (Some((value, supports)), Some(family)) => {
-                    family.holders.by_value.remove(&value, *id);
-                    supports.iter().for_each(|(rest, _)| family.holders.count(*id, (&value, rest), -1));
-                }
-                (Some(_), None) => {}
-                (None, _) => drop(self.dropped.pop()),
-            }
+        while !self.dropped.is_empty() && budget.spend(1).is_some() {
+            self.free_one();
+        }
+    }
+
+    /// Frees one value of a dropped view, or else the view.
+    fn free_one(&mut self) {
+        let Some(Dropped { family, id, values, bytes }) = self.dropped.last_mut() else { return };
+        let Some((value, supports)) = values.next() else {
+            self.dropped_bytes -= *bytes;
+            return drop(self.dropped.pop());
+        };
+        let freed: usize = supports.iter().map(|(rest, _)| value_bytes(&value, rest.as_deref())).sum();
+        (*bytes, self.dropped_bytes) = (*bytes - freed, self.dropped_bytes - freed);
+        if let Some(Family { holders, .. }) = self.families.get_mut(*family) {
+            holders.by_value.remove(&value, *id);
+            supports.iter().for_each(|(rest, _)| holders.count(*id, (&value, rest), -1));
+        }
+    }
+
+    /// Frees as much of the dropped views as the others have grown, so that no rate of loading makes them pile up.
+    fn make_up_for_growth(&mut self, bytes_before: usize) {
+        let left = self.dropped_bytes.saturating_sub(self.value_bytes.saturating_sub(bytes_before));
+        while self.dropped_bytes > left {
+            self.free_one();
         }
     }
 

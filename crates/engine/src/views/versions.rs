@@ -4,6 +4,7 @@
 //! and extending backwards commute, and a view can do all three at once.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use sv_model::Position;
 
@@ -43,11 +44,19 @@ impl Versions {
     }
 
     /// The positions at which it changed, each with the count before.
-    fn changes_in(&self, span: Span) -> impl Iterator<Item = (Position, i32)> {
+    pub fn changes_in(&self, span: Span) -> impl Iterator<Item = (Position, i32)> {
         self.changes.iter().flat_map(move |changes| {
             let first = changes.partition_point(|(at, _)| *at <= span.after);
             changes.range(first..).copied().take_while(move |(at, _)| *at <= span.through)
         })
+    }
+
+    /// It is present at no position outside these.
+    pub fn lifetime(&self) -> RangeInclusive<Position> {
+        let changes = self.changes.as_deref();
+        let first = changes.and_then(VecDeque::front).filter(|(_, before)| *before <= 0);
+        let last = changes.and_then(VecDeque::back).filter(|_| self.now <= 0);
+        first.map_or(Position(0), |(at, _)| *at)..=last.map_or(Position(u64::MAX), |(at, _)| *at)
     }
 
     fn first_change_after(&self, position: Position) -> Option<i32> {

@@ -211,6 +211,6 @@ impl View {
     }
 }
 
-fn value_bytes(value: &Key, rest: Option<&Row>) -> usize {
+pub fn value_bytes(value: &Key, rest: Option<&Row>) -> usize {
     VALUE_BYTES + 2 * value.encoded().len() + rest.map_or(0, |row| size_of::<Row>() + row.encoded().len())
 }

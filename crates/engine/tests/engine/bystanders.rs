@@ -9,8 +9,9 @@ use sv_engine::{
     SubscriptionId,
 };
 use sv_model::{Group, Position, Priority, TableId, Want};
+use sv_query::{Link, Related, Shape};
 
-use crate::database::{Database, Write};
+use crate::database::{Database, Write, shape};
 use crate::moves::{follow, node_with, row};
 use crate::node::{LIMITS, Node};
 use crate::stories::{TABLES, VISIBLE};
@@ -454,4 +455,28 @@ fn a_later_change_does_not_wait_for_its_subscription_s_turn_in_a_bulk_update() {
         node.settle();
         assert_eq!(users.iter().map(|user| events_of(&node, *user)).sum::<usize>(), 3000 + later as usize);
     }
+}
+
+#[test]
+fn a_locked_table_of_related_rows_holds_up_only_the_lists_that_include_it() {
+    let node = &mut node_with([row(2, UNREAD, [0, 0])].into_iter());
+    let relation = |table: &str| {
+        let on = vec![("assignee".into(), "id".into())];
+        let link = Link { name: table.into(), shape: table.into(), parent: 0, on, is_one: false };
+        Related { link, shape: shape(table, "team >= 0") }
+    };
+    let lists = [(1, &["members", "team_projects"][..]), (2, &["members"])].map(|(project, tables)| {
+        let relations = tables.iter().copied().map(relation).collect();
+        let subscription =
+            node.subscribe_to(&Shape { relations, ..shape("tasks", &format!("project = {project}")) });
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.settle();
+        subscription
+    });
+    for project in [1, 2] {
+        commit(node, [row(0, project, [project, UNREAD])]);
+        run_under_lock(node, 1, 2);
+    }
+    assert_eq!(lists.map(|id| events_of(node, id)), [0, 2]);
 }

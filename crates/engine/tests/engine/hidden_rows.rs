@@ -3,12 +3,14 @@
 use std::ops::Range;
 
 use sv_engine::{Effect, Input, Limits, Progress, Reason, SubscriptionId};
-use sv_model::{Position, Want};
+use sv_model::{Position, Priority, Want};
 
 use crate::database::{Write, shape};
 use crate::moves::row;
 use crate::node::{LIMITS, Node};
-use crate::related_rows::{COMMENTS, commit, open_liked, open_with, read_and_given, refusal, team_within};
+use crate::related_rows::{
+    COMMENTS, commit, open_liked, open_with, read_and_given, refusal, team_within, with_comments,
+};
 
 /// One query's groups may have about 1,000 rows, and all views together 8,000.
 const SMALL: Limits = Limits { view_bytes: 2 << 20, page_bytes: 4 << 10, ..LIMITS };
@@ -198,4 +200,46 @@ fn a_row_is_not_kept_once_a_lost_team_makes_the_filter_fail_on_it() {
         assert_eq!(node.engine.position_of(subscription), None);
         assert!(matches!(catch_up(node, subscription, before), Err(Reason::FilterFailed(_))));
     }
+}
+
+#[test]
+fn groups_that_are_too_large_to_share_are_not_loaded_again_for_each_user() {
+    let node = &mut team_within(SMALL);
+    commit(node, comments(1000..1001, 200, |_| 100).chain(comments(2000..4000, 200, |_| 0)));
+    let mut loads = |likes: i64| {
+        open_with(node, shape("tasks", "id = 200"), &format!("likes > {likes}"));
+        assert_eq!(answer(node), Ok(2));
+        let is_load =
+            |it: &&Effect| matches!(it, Effect::Read { request, .. } if request.priority == Priority::Resume);
+        node.effects.iter().filter(is_load).count()
+    };
+    assert!(loads(0) > 0);
+    assert_eq!([1, 2, 3].map(loads), [0; 3]);
+}
+
+#[test]
+fn a_live_query_may_take_longer_than_a_lease_to_pass_its_hidden_rows() {
+    let node = &mut team_within(SMALL);
+    let subscription = node.subscribe_to(&with_comments(shape("tasks", "id = 200"), "likes > 0"));
+    commit(node, comments(MANY, 200, |_| 0));
+    let (request, at, began) = (node.new_request(), node.database.position, node.now);
+    node.effects.clear();
+    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.work_until_idle();
+    let mut written = 0;
+    while !node.reads.is_empty() {
+        if node.engine.is_opening(subscription) {
+            written += 1;
+            node.log.extend(node.database.commit([row(COMMENTS, 1000 + written, [200, 1])], usize::MAX));
+            node.follow_all();
+            node.now += SMALL.lease / 3;
+            node.step(Input::Tick);
+        }
+        assert!(!node.effects.iter().any(|it| matches!(it, Effect::FellBehind { .. })));
+        node.answer(0);
+        node.work_until_idle();
+    }
+    assert!(node.now - began > 2 * SMALL.lease);
+    assert_eq!(answer(node), Ok(1 + written as usize));
+    assert_eq!(node.engine.position_of(subscription), Some(node.database.position));
 }

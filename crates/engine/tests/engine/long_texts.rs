@@ -10,7 +10,7 @@ use sv_engine::{Effect, Input, Operation};
 use sv_model::collation::CollationId;
 use sv_model::value::{Collator, TextOrder};
 use sv_model::{Change, Collation, Order, Row, SortColumn, SortType, TableId};
-use sv_query::{CollationChoice, Collations, KnownCollation, Query};
+use sv_query::{CollationChoice, Collations, KnownCollation, Link, Query, Related, Shape};
 
 use crate::database::{Database, shape};
 use crate::node::{LIMITS, Node};
@@ -323,4 +323,30 @@ fn known_issue_so_it_does_with_short_texts() {
     let random = &mut StdRng::seed_from_u64(1);
     let reads = sort_as_a_store(&mut [(); 200].map(|()| text(random, SHORT - 8))) / SHORT / 200;
     assert!(reads <= 2, "they were read {reads} times each");
+}
+
+#[test]
+fn related_rows_are_sorted_in_turns_in_one_large_group_or_in_many_small_ones() {
+    const BYTES: usize = 20_000;
+    for groups in [1, 60] {
+        let (mut window, random) = (Window::follow(1, true), &mut StdRng::seed_from_u64(1));
+        let projects = Vec::from_iter((0..groups).map(|it| (2 + it).to_string()));
+        window.commit((0..600).map(|id| (id, (&*projects[id % groups], text(random, BYTES)))).collect());
+        let (on, tasks) = (vec![("project".into(), "project".into())], format!("id < {groups}"));
+        let link = Link { name: "first".into(), shape: "tasks".into(), parent: 0, on, is_one: false };
+        let relations = vec![Related { link, shape: shape("tasks", "id >= 0 ORDER BY assignee LIMIT 3") }];
+        let (node, query) = (&mut window.node, Query::parse(&Shape { relations, ..shape("tasks", &tasks) }));
+        node.arrange("tasks", &tasks);
+        let (plan, params) = query.unwrap().plan(node.engine.catalog(), &window.collations).unwrap();
+        node.step(Input::Subscribe { query: 1, plan: plan.into(), params });
+        let Some(Effect::Subscribed { subscription, .. }) = node.effects.pop() else { unreachable!() };
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.effects.clear();
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        window.commit(BTreeMap::new());
+        let is_answer = |it: &Effect| matches!(it, Effect::Synced { rows, .. } if rows.len() >= 4);
+        assert!(window.node.effects.iter().any(is_answer));
+        let most = window.most_in_a_step / BYTES;
+        assert!(most <= 60, "{most} texts of {groups} groups were read in one step");
+    }
 }

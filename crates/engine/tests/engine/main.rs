@@ -1,4 +1,5 @@
 mod backlogs;
+mod busy_rows;
 mod bystanders;
 mod cache_work;
 mod caches;

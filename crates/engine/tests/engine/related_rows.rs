@@ -47,11 +47,15 @@ pub fn open_liked(node: &mut Node, tasks: &str) -> SubscriptionId {
     open_with(node, shape("tasks", tasks), "likes > 0")
 }
 
-pub fn open_with(node: &mut Node, tasks: Shape, comments: &str) -> SubscriptionId {
+pub fn with_comments(tasks: Shape, comments: &str) -> Shape {
     let on = vec![("id".into(), "task".into())];
     let link = Link { name: "comments".into(), shape: "comments".into(), parent: 0, on, is_one: false };
     let relations = vec![Related { link, shape: shape("comments", comments) }];
-    let subscription = node.subscribe_to(&Shape { relations, ..tasks });
+    Shape { relations, ..tasks }
+}
+
+pub fn open_with(node: &mut Node, tasks: Shape, comments: &str) -> SubscriptionId {
+    let subscription = node.subscribe_to(&with_comments(tasks, comments));
     first_sync(node, subscription);
     subscription
 }

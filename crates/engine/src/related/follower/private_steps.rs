@@ -58,7 +58,7 @@ impl Follower {
         }
 
         let wait = self.work_out((reader, Some(private)), position, common, budget)?;
-        if wait.is_none() && private.lacking.is_empty() {
+        if wait.is_none() && private.lacking.is_empty() && !self.is_sorting() {
             let references = &common.parties.needs(self.id).references;
             self.next_read = match self.opening {
                 Some(_) => (position < watched_from).then(|| Position(position.0 + 1)),
