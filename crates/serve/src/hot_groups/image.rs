@@ -13,25 +13,39 @@ use sv_model::{Key, Order, Position, Row, Slot, Table};
 const MOST_ORDERS: usize = 4;
 
 /// The memory in use. A reader may keep a part for a while after the register has dropped it.
-#[derive(Clone, Default)]
-pub(super) struct Meter(Arc<AtomicUsize>);
+#[derive(Clone)]
+pub(super) struct Meter(Arc<Account>);
+
+struct Account {
+    bytes: AtomicUsize,
+    limit_bytes: usize,
+}
 
 pub(super) struct Charge(Meter, pub usize);
 
 impl Meter {
+    pub fn new(limit_bytes: usize) -> Meter {
+        Meter(Arc::new(Account { bytes: AtomicUsize::new(0), limit_bytes }))
+    }
+
     pub fn bytes(&self) -> usize {
-        self.0.load(Relaxed)
+        self.0.bytes.load(Relaxed)
+    }
+
+    /// Whether an image may keep another order or column of hashes. Those may take half of what new groups leave free.
+    fn has_room_for_indexes(&self) -> bool {
+        self.bytes() < self.0.limit_bytes / 16 * 15
     }
 
     pub fn charge(&self, bytes: usize) -> Charge {
-        self.0.fetch_add(bytes, Relaxed);
+        self.0.bytes.fetch_add(bytes, Relaxed);
         Charge(self.clone(), bytes)
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.0.fetch_sub(self.1, Relaxed);
+        self.0.0.bytes.fetch_sub(self.1, Relaxed);
     }
 }
 
@@ -117,11 +131,13 @@ impl Image {
         Row::from_encoded(self.rows.bytes.slice(self.rows.range(index)))
     }
 
-    /// It is `None` if a row has no place in the order.
+    /// It is `None` if a row has no place in the order, or if there is no room for it.
     pub fn sorted(&self, order: &Order) -> Option<Arc<Sorted>> {
         let mut orders = self.orders.lock();
         if let Some(known) = orders.iter().find(|it| it.order == *order) {
             return Some(known.clone());
+        } else if !self.charge.0.has_room_for_indexes() {
+            return None;
         }
         let keyed = (0..self.len()).map(|index| Some((sort_key(order, &self.row(index))?, index as u32)));
         let mut keyed = keyed.collect::<Option<Vec<_>>>()?;
@@ -140,8 +156,9 @@ impl Image {
         all.iter().find(|it| it.slot == slot).cloned().unwrap_or_else(|| {
             let bytes = (0..self.len()).map(|index| self.row(index).cell(slot).map_or(0, hash)).collect();
             let _charge = self.charge.0.charge(2 * size_of::<Hashed>() + self.len());
-            all.push(Arc::new(Hashed { slot, bytes, _charge }));
-            all[all.len() - 1].clone()
+            let hashed = Arc::new(Hashed { slot, bytes, _charge });
+            all.extend(self.charge.0.has_room_for_indexes().then(|| hashed.clone()));
+            hashed
         })
     }
 
@@ -206,5 +223,29 @@ impl Edited<'_> {
 
     pub fn into_image(self, at: Position) -> Arc<Image> {
         Image::new(at, self.rows(|_| true), &self.image.charge.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use sv_model::{SortColumn, SortType};
+
+    use super::*;
+
+    #[test]
+    fn the_orders_and_hashes_of_a_full_cache_stay_within_its_limit() {
+        const LIMIT: usize = 1 << 20;
+        let (meter, mut images) = (Meter::new(LIMIT), Vec::new());
+        let row = |id: usize| Row::new([Some(format!("{id:08}").as_bytes()); 4]);
+        while meter.bytes() < LIMIT / 8 * 7 {
+            images.push(Image::new(Position(1), (0..100).map(row), &meter));
+        }
+        let mut sorted = 0;
+        for (slot, image) in (0..4).flat_map(|slot| images.iter().map(move |it| (slot, it))) {
+            let column = SortColumn { slot, ty: SortType::Bytes, descending: false, nulls_first: false };
+            sorted += usize::from(image.sorted(&Order { columns: vec![column] }).is_some());
+            assert_eq!(image.hashed(slot).bytes.len(), 100);
+        }
+        assert!(sorted > 0 && meter.bytes() <= LIMIT, "{sorted} orders, and {} bytes", meter.bytes());
     }
 }

@@ -113,7 +113,7 @@ pub(super) fn rows(read: &Read, at: Position, groups: &[Held]) -> Page {
     Page { filtered_out: sieve.filtered_out(groups), ..page_of(read, items, groups) }
 }
 
-/// It is `None` if a row or an edge has no place in the order. The store then says what is wrong.
+/// It is `None` if a row or an edge has no place in the order, or if there is no room to sort. The store then answers.
 pub(super) fn ordered(read: &Read, (at, range): (Position, &OrderedRange), groups: &[Held]) -> Option<Page> {
     let keys = range.keys().ok()?;
     let (from, to, sieve) = (keys.start.to_bytes()?, keys.end.to_bytes()?, Sieve::of(read));

@@ -165,12 +165,12 @@ pub(super) struct Register {
 
 impl Register {
     pub fn new(config: &Config) -> Register {
-        let (meter, history, catalog, migrated_at, began_at, arrangements, to_sweep) = Default::default();
+        let (history, catalog, migrated_at, began_at, arrangements, to_sweep) = Default::default();
         Register {
             limit_bytes: config.hot_group_bytes,
             fill_bytes: FILL_BYTES.min(config.hot_group_bytes / 64),
             lifetime: LIFETIME.min(config.retention / 2),
-            meter,
+            meter: Meter::new(config.hot_group_bytes),
             history,
             mark: Mark::whole(began_at),
             catalog,
