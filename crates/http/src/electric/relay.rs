@@ -171,11 +171,11 @@ async fn relay(mut feed: Feed, framer: Framer, audience: Arc<Mutex<Audience>>) {
     audience.seats.iter_mut().flatten().for_each(Occupant::dismiss);
 }
 
-/// `None` if it does not fit in a piece.
+/// `None` if it does not fit in a piece, or in a turn.
 async fn frame(feed: &Feed, chunk: &Chunk, through: Position, mut framer: Framer) -> Option<Bytes> {
     for event in chunk.events.iter() {
         framer.change(event);
-        if framer.is_full() {
+        if framer.is_full() || framer.has_added_a_run() {
             return None;
         }
     }

@@ -20,6 +20,8 @@ const INPUTS: Encoding = Encoding(1);
 const UNFOLDED_CHANGES: usize = 2;
 /// A fold of this size is sent, and another is begun.
 const FOLD_BYTES: usize = 256 << 10;
+/// The client's own expressions may take this many steps, and those of one more change, before it gives way.
+const MOST_STEPS: usize = 1 << 18;
 /// An expression has failed on a row. A first sync will say how, if that row is still there.
 const REFETCH: &[u8] = br#"{"headers":{"control":"must-refetch""#;
 
@@ -30,6 +32,8 @@ pub struct Differences {
     fold: Option<Box<Fold>>,
     /// The run that was added last, for other clients to find.
     run: Option<Arc<Run>>,
+    /// The steps that its expressions have taken since it last gave way.
+    steps: usize,
 }
 
 impl Differences {
@@ -52,8 +56,14 @@ impl Differences {
         (plan, aggregate): (&Arc<Plan>, &Aggregate),
         events: &[Event],
     ) -> Option<usize> {
-        let add =
-            |fold: &mut Fold, event: &Event| fold.bytes() < FOLD_BYTES && add_change(fold, aggregate, event);
+        if self.must_give_way() {
+            self.steps = 0;
+        }
+        let add = |fold: &mut Fold, event: &Event| {
+            fold.bytes() < FOLD_BYTES
+                && self.steps < MOST_STEPS
+                && add_change(fold, aggregate, event, &mut self.steps)
+        };
         self.run = (self.changes >= UNFOLDED_CHANGES).then(|| Run::at_start_of(events, plan, add)).flatten();
         let run = self.run.as_ref()?;
         self.changes += run.events.len();
@@ -61,8 +71,8 @@ impl Differences {
         Some(run.events.len())
     }
 
-    pub fn has_run(&self) -> bool {
-        self.run.is_some()
+    pub fn must_give_way(&self) -> bool {
+        self.run.is_some() || self.steps >= MOST_STEPS
     }
 
     /// Each is a cell.
@@ -71,14 +81,15 @@ impl Differences {
         let new_fold = || Fold::new(Grouping::MAX_SPARE);
         if self.changes > UNFOLDED_CHANGES {
             let fold = self.fold.get_or_insert_with(|| new_fold().into());
-            if add_change(fold, aggregate, event) {
+            if add_change(fold, aggregate, event, &mut self.steps) {
                 return &[];
             }
         }
         event.encoded(ELECTRIC).get_or_init(|| {
             let mut fold = new_fold();
-            let mut messages =
-                Vec::from_iter((!add_change(&mut fold, aggregate, event)).then(|| REFETCH.into()));
+            let mut messages = Vec::from_iter(
+                (!add_change(&mut fold, aggregate, event, &mut self.steps)).then(|| REFETCH.into()),
+            );
             for difference in fold.differences() {
                 write(messages.push_mut(Vec::with_capacity(256)), (plan, aggregate), &difference);
             }
@@ -102,15 +113,20 @@ impl Differences {
 }
 
 /// Returns false if an expression fails on one of its rows.
-fn add_change(fold: &mut Fold, aggregate: &Aggregate, event: &Event) -> bool {
+fn add_change(fold: &mut Fold, aggregate: &Aggregate, event: &Event, steps: &mut usize) -> bool {
     let inputs = event.encoded(INPUTS).get_or_init(|| {
         let old = event.candidate.before.as_ref().filter(|_| event.operation != Operation::Insert);
         let new = event.candidate.after.as_ref().filter(|_| event.operation != Operation::Delete);
         match [old, new].map(|row| row.map(|row| aggregate.inputs(row)).transpose()) {
             [Ok(old), Ok(new)] => {
+                *steps += old.iter().chain(&new).map(|(_, steps)| steps).sum::<usize>();
                 Key::new([&old, &new].map(|it| it.as_ref().map(|it| it.0.encoded()))).encoded().into()
             }
-            _ => Box::default(),
+            _ => {
+                // It may have failed by running out of steps.
+                *steps += MOST_STEPS;
+                Box::default()
+            }
         }
     });
     for (inputs, weight) in Cells::of(inputs).zip([-1, 1]) {

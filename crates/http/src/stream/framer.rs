@@ -159,9 +159,10 @@ impl Framer {
         events.split_off_first().inspect(|event| self.change(event)).is_some()
     }
 
-    /// Whether it has just taken a run, after which the caller must give way even if the piece is not full.
+    /// Whether it has just taken a run, or single changes that cost as much. The caller must then give way even if the
+    /// piece is not full.
     pub fn has_added_a_run(&self) -> bool {
-        self.differences.has_run()
+        self.differences.must_give_way()
     }
 
     pub fn change(&mut self, event: &Event) {

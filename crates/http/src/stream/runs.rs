@@ -30,7 +30,7 @@ pub struct Run {
 
 impl Run {
     /// The run with which the events begin, unless they are few. It ends before the first that `add` refuses, and is
-    /// `None` if that leaves it empty. What `add` does may depend only on the plan and on its arguments.
+    /// `None` if that leaves it empty. What `add` adds may depend only on the plan and on its arguments.
     pub fn at_start_of(
         events: &[Event],
         plan: &Arc<Plan>,
@@ -80,8 +80,11 @@ mod tests {
     use crate::stream::framer::{Format, Framer};
 
     fn board() -> Arc<Plan> {
+        board_of("count(*) AS n, sum(points) AS total, max(points) AS most")
+    }
+
+    fn board_of(select: &str) -> Arc<Plan> {
         let database = Database::new(&[("tasks", &["id", "org", "status", "points"])]);
-        let select = "count(*) AS n, sum(points) AS total, max(points) AS most";
         let shape = Shape {
             grouping: Grouping::new(Some("status"), Some(select), None).unwrap(),
             ..shape("tasks", "org = 1")
@@ -127,6 +130,28 @@ mod tests {
     #[test]
     fn a_large_transaction_is_added_up_once_and_in_several_turns() {
         assert_eq!(runs_in_turns(&vec![bulk_update(); 20]), [1, 1, 1]);
+    }
+
+    #[test]
+    fn a_client_with_costly_expressions_gives_way_by_their_steps_in_long_transactions_and_in_short_ones() {
+        let terms = Vec::from_iter((0..40).map(|it| format!("(points * 1234567)::text LIKE '%___z{it}%'")));
+        let plan = board_of(&format!("count(*) FILTER (WHERE {}) AS n", terms.join(" OR ")));
+        let steps_of = |event: &Event| -> usize {
+            let rows = event.candidate.before.iter().chain(&event.candidate.after);
+            rows.map(|row| plan.aggregate.as_ref().unwrap().inputs(row).unwrap().1).sum()
+        };
+        for changes in [10_000, 100] {
+            let (mut framer, mut turns) = (Framer::new(&plan, Format::Array), vec![0]);
+            for mut rest in bulk_update()[..4200].chunks(changes) {
+                while let (before, true) = (rest, framer.next_changes(&mut rest)) {
+                    *turns.last_mut().unwrap() +=
+                        before[..before.len() - rest.len()].iter().map(steps_of).sum::<usize>();
+                    turns.extend(framer.has_added_a_run().then_some(0));
+                }
+            }
+            let (all, most) = (turns.iter().sum::<usize>(), *turns.iter().max().unwrap());
+            assert!(all > 1 << 20 && most < 1 << 19, "one turn took {most} of {all} steps");
+        }
     }
 
     #[test]
