@@ -200,6 +200,10 @@ impl MovedRows {
         self.needs.len()
     }
 
+    pub fn is_of_ticks(&self) -> bool {
+        self.trails.iter().all(Trail::is_of_ticks)
+    }
+
     pub fn end(&self) -> &Progress {
         &self.end
     }

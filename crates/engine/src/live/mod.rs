@@ -18,6 +18,7 @@ mod fence_index;
 mod joining;
 mod quiet_views;
 mod stalls;
+mod tick_pages;
 mod twins;
 mod workers;
 
@@ -305,7 +306,11 @@ impl Pipeline {
             || reach.views().filter_map(|(_, id)| shared.views.get(id)).map(|view| view.values.len());
         let reading = self.moves.iter().filter(|(id, _)| !self.locked.contains(id));
         let Tuning { concurrent_moves, concurrent_groups, .. } = &*shared.tuning;
+        // Ticks that come faster than their rows can be read are located together.
+        let follows_ticks = first.views.iter().all(|(path, _)| plan.timed_by(*path).is_some())
+            && reading.clone().any(|(_, (_, rows))| rows.is_of_ticks());
         self.awaits_move = concurrent_moves.is_reached_by(self.moves.len() - self.locked.len())
+            || follows_ticks
             || Operator::of(plan).order().is_some()
                 && reach.missing.is_empty()
                 && values().sum::<usize>() > concurrent_groups.get() / 10
@@ -421,10 +426,16 @@ impl Pipeline {
         };
         if let Some(Answer { asked, page }) = workers.writer.reads.take(asker.task) {
             self.locked.remove(&id);
+            workers.tick_pages.leave(asker.task, &mut workers.writer.scheduler);
             rows.take_page(shared.router(self.plan), &asked, page, budget);
         }
         if *rows.end() != Progress::Through(span.through) {
             self.abandon_move(shared, workers, id, "out_of_memory");
+        } else if !rows.scan().is_finished()
+            && rows.is_of_ticks()
+            && !workers.tick_pages.admit(asker.task, &shared.tuning)
+        {
+            // It is woken when it has a place.
         } else if !workers.writer.read_next(shared, asker, rows.scan()) {
             let (span, rows) = self.end_move(shared, workers, id);
             let views = rows.views();
@@ -436,11 +447,16 @@ impl Pipeline {
         }
     }
 
+    fn give_up_place(&self, workers: &mut Workers, id: MoveId) {
+        workers.tick_pages.leave(self.asker(Job::Move(id)).task, &mut workers.writer.scheduler);
+    }
+
     fn end_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId) -> (Span, MovedRows) {
         if std::mem::take(&mut self.awaits_move) || self.moves.len() >= shared.tuning.concurrent_moves.get() {
             workers.writer.scheduler.wake(self.asker(Job::Locate).task);
         }
         workers.writer.cancel_read(self.asker(Job::Move(id)).task);
+        self.give_up_place(workers, id);
         self.locked.remove(&id);
         self.moves.remove(id).expect("the move is under way")
     }
@@ -532,6 +548,9 @@ impl Pipeline {
 
     /// Cancels its reads, when the plan's last subscription has ended.
     pub fn close(self, workers: &mut Workers) {
-        self.moves.keys().for_each(|id| workers.writer.cancel_read(self.asker(Job::Move(id)).task));
+        for id in self.moves.keys() {
+            workers.writer.cancel_read(self.asker(Job::Move(id)).task);
+            self.give_up_place(workers, id);
+        }
     }
 }

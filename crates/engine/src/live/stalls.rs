@@ -107,6 +107,7 @@ impl Pipeline {
     /// A move's read has failed on a locked table. Unless this cancels the read, it is to be tried again as it is.
     pub fn meet_lock(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId) {
         self.lock_met = Some(workers.writer.now);
+        self.give_up_place(workers, id);
         if self.divide(shared, workers, id) {
             return;
         }

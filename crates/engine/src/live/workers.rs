@@ -15,6 +15,7 @@ use sv_query::Params;
 use super::barriers::{AllBarriers, Barriers};
 use super::deliveries::Deliveries;
 use super::joining::{self, Live};
+use super::tick_pages::TickPages;
 use crate::bundle::{Bundle, Copies};
 use crate::ids::{PlanId, SubscriptionId, WorkerId};
 use crate::meter::Meter;
@@ -38,6 +39,7 @@ pub struct Workers {
     /// Each worker, with its deliveries for the plans that have any in hand.
     each: Vec<(Worker, BTreeMap<PlanId, Deliveries>)>,
     barriers: AllBarriers,
+    pub(super) tick_pages: TickPages,
     owners: SlotMap<SubscriptionId, WorkerId>,
     /// The worker that new subscriptions go to, and how many it has had in a row.
     filling: (WorkerId, usize),
@@ -54,6 +56,7 @@ impl Workers {
             writer: Worker::new(WorkerId::WRITER, share.clone()),
             each: (0..tuning.workers).map(worker).collect(),
             barriers: AllBarriers::default(),
+            tick_pages: TickPages::default(),
             owners: SlotMap::default(),
             filling: (WorkerId::new(0), 0),
             moved: (0, VIEWS_AVERAGED / 8),

@@ -107,3 +107,29 @@ fn memberships_that_end_together_are_located_once() {
     });
     assert_eq!(work[0], work[1]);
 }
+
+#[test]
+fn the_reads_of_many_time_filters_are_bounded_for_the_node_and_do_not_pile_up_with_the_ticks() {
+    const FILTERS: usize = 300;
+    let node = &mut team_of(0, |filter| shape("tasks", filter));
+    for number in 0..FILTERS {
+        let filter = format!("project = 0 AND at > now() - interval '{number} milliseconds'");
+        let subscription = node.subscribe("tasks", &filter);
+        let (request, at) = (node.new_request(), node.engine.mark().frontier());
+        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.settle();
+    }
+    node.effects.clear();
+    for second in 1..=15 {
+        node.log.extend(
+            node.database.commit([(Clock::TABLE.0, 1, Some(vec![Some(second * SECOND)]))], usize::MAX),
+        );
+        node.follow_all();
+        node.work_until_idle();
+    }
+    assert!((1..=128).contains(&node.reads.len()), "{} reads are under way", node.reads.len());
+    node.settle();
+    let reads = node.effects.iter().filter(|it| matches!(it, Effect::Read { .. })).count();
+    assert!(reads <= 3 * FILTERS, "{reads} reads");
+    assert_eq!(crate::related_rows::read_and_given(node).1, 200 * FILTERS);
+}
