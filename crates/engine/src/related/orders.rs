@@ -208,9 +208,10 @@ impl SortedGroups {
         found: &mut Found<'a>,
     ) -> Result<(), EvalError> {
         let (name, start) = ((id, lookup.relation.plan.format), found.len());
-        let (spare, (meter, most_bytes)) = (&lookup.views.tuning.spare_places, account(lookup));
+        let (spare, (meter, most_bytes)) =
+            (lookup.views.tuning.sorted_group_rows.get().pow(2), account(lookup));
         loop {
-            let begin = || Sorted::begin(lookup, view, 2 * limit + spare.get(), Pin::default());
+            let begin = || Sorted::begin(lookup, view, 2 * limit + spare, Pin::default());
             let sorted = self.all.entry(name).or_insert_with(begin);
             if !sorted.is_usable(lookup, view) {
                 *sorted = Sorted::begin(lookup, view, sorted.most_places, sorted.pin.clone());
@@ -218,7 +219,6 @@ impl SortedGroups {
             lookup.pin(&sorted.pin);
             let has_all = (sorted.sort(lookup, view, order))
                 .and_then(|()| sorted.first_rows((lookup, view), (order, limit), found));
-            spare.count(sorted.end.is_some());
             if has_all == Ok(false) {
                 found.truncate(start);
                 *sorted = Sorted::begin(lookup, view, sorted.most_places * GROWTH, sorted.pin.clone());

@@ -362,9 +362,8 @@ tuning! {
         // Related rows
 
         /// A group with more rows than this is kept in the order of each relation that takes only its first rows.
+        /// At first an order keeps places for twice its limit, and for the square of this.
         sorted_group_rows: fixed(16) >= 0,
-        /// At first such an order keeps this many places more than twice its limit.
-        spare_places: fixed(256) >= 1,
         /// A subscription that must wait for views also asks for those of this many later transactions.
         related_lookahead: work(128) >= 0 or to gain 16,
         /// Once it watches this many more things than twice what it needed, it finds out which it still needs.

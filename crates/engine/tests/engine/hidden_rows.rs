@@ -220,8 +220,11 @@ fn groups_that_are_too_large_to_share_are_not_loaded_again_for_each_user() {
 #[test]
 fn a_live_query_may_take_longer_than_a_lease_to_pass_its_hidden_rows() {
     let node = &mut team_within(SMALL);
-    let subscription = node.subscribe_to(&with_comments(shape("tasks", "id = 200"), "likes > 0"));
     commit(node, comments(MANY, 200, |_| 0));
+    // This one finds out that the group cannot be shared.
+    let earlier = open_with(node, shape("tasks", "id = 200"), "likes > 5");
+    let subscription = node.subscribe_to(&with_comments(shape("tasks", "id = 200"), "likes > 0"));
+    node.step(Input::Unsubscribe(earlier));
     let (request, at, began) = (node.new_request(), node.database.position, node.now);
     node.effects.clear();
     node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
@@ -232,10 +235,13 @@ fn a_live_query_may_take_longer_than_a_lease_to_pass_its_hidden_rows() {
             written += 1;
             node.log.extend(node.database.commit([row(COMMENTS, 1000 + written, [200, 1])], usize::MAX));
             node.follow_all();
-            node.now += SMALL.lease / 3;
+            node.now += SMALL.lease / 6;
             node.step(Input::Tick);
         }
-        assert!(!node.effects.iter().any(|it| matches!(it, Effect::FellBehind { .. })));
+        for effect in &node.effects {
+            let Effect::FellBehind { cause, .. } = effect else { continue };
+            panic!("it fell behind after {written} commits: {cause}");
+        }
         node.answer(0);
         node.work_until_idle();
     }

@@ -858,14 +858,8 @@ fn every_state_of_a_query_with_related_rows_is_right() {
 }
 
 /// The thresholds that only the test above must reach.
-const OF_RELATIONS: [&str; 6] = [
-    "shared_group_kib",
-    "party_debt",
-    "sorted_group_rows",
-    "related_lookahead",
-    "spare_watches",
-    "spare_places",
-];
+const OF_RELATIONS: [&str; 5] =
+    ["shared_group_kib", "party_debt", "sorted_group_rows", "related_lookahead", "spare_watches"];
 
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release does not count")]
