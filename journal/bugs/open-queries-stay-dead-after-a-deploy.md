@@ -25,3 +25,5 @@ A query that is wrong for good makes a request about every 45 s until it is clos
 ## Tests
 
 `clients/typescript/test/network.test.ts`: "a query that gets a 400 keeps its error, asks seldom, and is live when that ends", and the stories after it. `crates/sharedview/tests/protocol/mistakes.rs`: `a_refusal_that_a_deploy_may_end_says_so_unless_it_took_a_read`.
+
+The same fix covers `devices/brief-404-ends-a-proxied-query-for-good`, which a model's test of the client on devices found at `37179653`.

@@ -678,3 +678,16 @@ openStory("a wrong digit in a write of format 1 goes unseen", /other values/, as
   await world.run(15_000)
   assert.deepEqual(api.marks, [], "it was applied with other values")
 })
+
+openStory("a write that the browser has emptied from the store is skipped", /passed over/, async (api, world) => {
+  const page = await writeOffline(api, api.open(ADA))
+  api.browser.records.byOwner.clear()
+  await writeOffline(api, page)
+  page.tab.isFrozen = true
+  api.open(ADA)
+  api.route = direct
+  await world.run(15_000)
+  page.tab.wake()
+  await world.run(30_000)
+  assert.notDeepEqual([api.marks, page.pending], [[2], []], "write 1 was passed over, and counts as confirmed")
+})
