@@ -12,11 +12,13 @@ A late node refused first syncs and failed its check, but kept every subscriptio
 
 ## Fix
 
-A node that has been overloaded for a minute, and is not catching up, ends up to a quarter of its subscriptions with a 503, those furthest behind first. It does so again every 10 s until it gains, but keeps 64. What is left is its ceiling, above which it makes no subscription, even for a resume. The ceiling rises by an eighth for each 10 s on time, and goes once half of it is unused.
+A node that has been overloaded for a minute, and is not catching up, ends up to a quarter of its subscriptions with a 503, those furthest behind first. It does so again every 10 s until it gains, but keeps 64. What is left is its ceiling, above which it makes no subscription, even for a resume. The ceiling rises by an eighth for each 10 s on time, or triples if the engine was mostly idle. It goes once three quarters of it are unused.
 
 ## What failed on the way
 
 The first rule went by the median subscription. A node that was only a little over its capacity then stayed 14 s late for a tenth of them or more, and never acted.
+
+The ceiling first rose only by eighths. A real node with 600 clients and under 1% of a core went down to 191 subscriptions, and its lag then fell from 77 to 40 s in a minute. No state was wrong. But once it had its core back, the last client took 100 s to be current, where 60 are promised.
 
 ## Cost
 

@@ -29,6 +29,8 @@ pub(crate) struct Capacity {
     ceiling: Option<usize>,
     /// When this period began, with the lag and the frontier then.
     period: Option<(Instant, Duration, Position)>,
+    /// How many ticks it has had, and at how many of them the engine was idle.
+    ticks: (u32, u32),
     strikes: u32,
 }
 
@@ -42,14 +44,17 @@ impl Capacity {
         let lag = lateness.of_node();
         let next = (Instant::now(), lag, frontier);
         let (began, former_lag, former_frontier) = *self.period.get_or_insert(next);
+        self.ticks = (self.ticks.0 + 1, self.ticks.1 + u32::from(lateness.busy_for.is_zero()));
         if began.elapsed() < PERIOD {
             return 0;
         }
         self.period = Some(next);
+        let (ticks, idle_ticks) = std::mem::take(&mut self.ticks);
         if lag < ON_TIME {
+            let raise =
+                |ceiling| if 4 * idle_ticks > 3 * ticks { 3 * ceiling } else { ceiling + ceiling / 8 };
             self.strikes = 0;
-            self.ceiling =
-                self.ceiling.map(|ceiling| ceiling + ceiling / 8).filter(|ceiling| count > ceiling / 2);
+            self.ceiling = self.ceiling.map(raise).filter(|ceiling| count > ceiling / 4);
         } else if lateness.overload().is_none() || lag + GAIN < former_lag {
             self.strikes = self.strikes.saturating_sub(1);
         } else {

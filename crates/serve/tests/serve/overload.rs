@@ -329,7 +329,7 @@ async fn a_node_with_more_than_it_can_serve_gives_some_up_and_catches_up_with_th
         };
         assert!(newcomers().await.iter().any(|it| matches!(it, Err(Refusal::Unavailable(_)))));
 
-        pass_time(&world, 150).await;
+        pass_time(&world, 30).await;
         assert!(newcomers().await.iter().all(Result::is_ok));
     }
 }
