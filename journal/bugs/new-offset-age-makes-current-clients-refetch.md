@@ -1,13 +1,23 @@
-# A new `max_offset_age` makes current clients refetch
+# A new `max_offset_age` made current clients refetch
 
-## How it shows
+A model that tested the cluster at `37179653` found this. Its script is `cluster/new-offset-age-makes-current-clients-refetch`.
 
-A model's review of the core at `37179653` found it. Its script is [`cluster/new-offset-age-makes-current-clients-refetch`](../../tests/known-issues/cluster/new-offset-age-makes-current-clients-refetch.mjs).
+## How it showed
 
-The operator adds a limit of an hour to the file of shapes, and sends `SIGHUP`. A client whose offset is four seconds old gets a 409 `offset_age`, although its shape has not changed.
+An operator added `max_offset_age = "1h"` by `SIGHUP`. A client whose offset was four seconds old had to refetch.
 
 ## Cause
 
-`OffsetAges::track` notes no positions while there is no limit, so all from before the change count as too old.
+A node noted its positions only while there was a bound, so every earlier offset counted as too old.
 
-Open.
+## Fix
+
+It now always notes them. With no bound, the notes get sparser as they age, so some hundreds cover any bound that may come.
+
+## What is left
+
+Those notes are only in memory. If the bound first comes with a restart, clients can still refetch once. That case has no test.
+
+## Test
+
+`setting_that_age_makes_no_recent_client_refetch`, in [`tokens.rs`](../../crates/sharedview/tests/protocol/attacks/tokens.rs).

@@ -48,6 +48,20 @@ impl OffsetAges {
         notes.iter().filter(|note| note.epoch == epoch).map(|note| note.position).fold(head, Position::min)
     }
 
+    /// A new file of shapes may set a bound of any length, so the notes get sparser as they age.
+    fn note_for_any_bound(&self, epoch: Epoch, position: Position) {
+        let (mut notes, now) = (self.notes.lock(), SystemTime::now());
+        let age = |note: &Note| now.duration_since(note.time).unwrap_or_default();
+        let earlier = std::mem::take(&mut *notes).into_iter().filter(|note| note.epoch == epoch);
+        for note in earlier.chain([Note { time: now, epoch, position }]) {
+            if matches!(&notes[..], [.., kept, _] if age(kept).saturating_sub(age(&note)) <= age(&note) / NOTES)
+            {
+                notes.pop();
+            }
+            notes.push(note);
+        }
+    }
+
     /// Takes notes while no request does, and saves them.
     pub async fn track(&self, serve: &Serve, max_age: impl Fn() -> Option<Duration>) {
         // Until the node has caught up, its position is as old as its downtime was long, and no client is given it.
@@ -55,13 +69,14 @@ impl OffsetAges {
             tokio::time::sleep(START_INTERVAL).await;
         }
         loop {
-            let Some(max_age) = max_age() else {
-                tokio::time::sleep(LONGEST_INTERVAL).await;
-                continue;
-            };
             let status = serve.status();
             let Some(epoch) = status.epoch else {
                 tokio::time::sleep(START_INTERVAL).await;
+                continue;
+            };
+            let Some(max_age) = max_age() else {
+                self.note_for_any_bound(epoch, status.frontier);
+                tokio::time::sleep(LONGEST_INTERVAL).await;
                 continue;
             };
             self.earliest(max_age, epoch, status.frontier);

@@ -208,6 +208,26 @@ async fn a_first_sync_may_outlast_that_age_for_as_long_as_it_gets_further() {
     }
 }
 
+#[tokio::test]
+async fn setting_that_age_makes_no_recent_client_refetch() {
+    let shapes = "shapes.all = { table = 'tasks' }";
+    let (world, file) = world_with(shapes, "", &["--jwt-secret", KEY]).await;
+    let me = user(&world, json!({}));
+    me.get("/v1/shapes/all?offset=-1").await;
+    // The node notes its position every two seconds.
+    sleep(Duration::from_secs(3)).await;
+    let place = format!("/v1/shapes/all?{}", me.get("/v1/shapes/all?offset=-1").await.place());
+    world.sql("UPDATE tasks SET title = 'new'").await;
+    let bounded = format!("{shapes}\nshapes.added = {{ table = 'tasks' }}\nlimits.max_offset_age = '1h'");
+    crate::shape_changes::change(&world.engine, &file, &bounded).unwrap();
+    let is_in_force = async || {
+        ensure!(me.get("/v1/shapes/added?offset=-1").await.status == 200);
+        Ok(())
+    };
+    eventually("the new file", PATIENCE, is_in_force).await.unwrap();
+    assert_eq!(me.get(&place).await.status, 200);
+}
+
 const NEWEST: &str = r#"
     [shapes.newest]
     table = "tasks"
