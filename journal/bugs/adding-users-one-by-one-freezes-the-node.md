@@ -1,13 +1,27 @@
-# Adding users to a project one by one freezes the node
+# Adding users one by one froze the node (open)
 
-## How it shows
+## How it showed
 
-A model's review of the core at `37179653` found it. Its script is [`cluster/adding-users-one-by-one-freezes-the-node`](../../tests/known-issues/cluster/adding-users-one-by-one-freezes-the-node.mjs).
+A model's test of a cluster found it, after [the fix for one commit](adding-many-users-to-a-project-freezes-the-node.md). Its script is `cluster/adding-users-one-by-one-freezes-the-node`.
 
-A job adds 500 users to a project of 20,000 tasks, in a commit for each. They follow their tasks with no limit. A client of another table waits 3 to 5 s. If one commit adds them all, it waits under 25 ms.
+500 users were added to a project of 20,000 tasks, each in a commit of their own. A client of another table waited 2.9 to 5 s.
 
 ## Cause
 
-[The fix for one commit](adding-many-users-to-a-project-freezes-the-node.md) shares a move only among views that flip at the same position. So each user has a move, and `MovedRows::route` routes every pair of a row and a move in one step. Only `--buffer-bytes` bounds the pairs, to about eight million.
+Each commit is a move of its own. `MovedRows::route` takes every pair of a row and a move in one step, and only `--buffer-bytes` bounded those.
 
-Open.
+## What has been done
+
+Live delivery gives up a read that has found its rows over 131,072 times more than once. Its readers catch up, as they already do past the limit in bytes.
+
+## Cost
+
+Those readers had their rows after 2.1 to 2.5 s, with a debug build on busy cores.
+
+## What is left
+
+Routing still cannot pause, and the bound is for each read. The script passed once, but in three of its four rounds the bystander still waited 1.6 to 1.9 s.
+
+## Test
+
+`a_large_project_is_not_routed_in_one_step_for_each_of_many_commits` in the engine's `mass_moves.rs`.

@@ -48,6 +48,9 @@ impl Writes {
     }
 }
 
+/// Routing cannot pause, and takes each row once for each move that needs it. Past this many repeats, live readers catch up.
+const MOST_REPEATS: usize = 1 << 17;
+
 /// The number of one of the [`Located`] moves that share the read.
 type Cause = usize;
 /// The number of one of their lists of changed views.
@@ -68,6 +71,8 @@ pub struct MovedRows {
     writes: Arc<Writes>,
     found: Vec<(Arc<Candidate>, Readers)>,
     bytes: usize,
+    /// How many of those are of a row that was found already.
+    repeats: usize,
     limit_bytes: usize,
     /// Moves have quotas, and are cut short, only for an operator with an [order](Operator::order).
     quotas: Option<MoveQuotas>,
@@ -114,6 +119,7 @@ impl MovedRows {
             writes,
             found,
             bytes: 0,
+            repeats: 0,
             limit_bytes,
             quotas,
             cuts,
@@ -169,6 +175,7 @@ impl MovedRows {
             writes: self.writes.clone(),
             found: take_from(&mut self.found, list),
             bytes: 0,
+            repeats: 0,
             limit_bytes: self.limit_bytes,
             quotas: self.quotas.as_mut().map(|quotas| quotas.split_off(cause)),
             cuts: take_from(&mut self.cuts, list),
@@ -202,6 +209,10 @@ impl MovedRows {
 
     pub fn is_of_ticks(&self) -> bool {
         self.trails.iter().all(Trail::is_of_ticks)
+    }
+
+    pub fn is_too_much_to_route(&self) -> bool {
+        self.repeats > MOST_REPEATS
     }
 
     pub fn end(&self) -> &Progress {
@@ -397,6 +408,7 @@ impl MovedRows {
         let copy = std::cell::LazyCell::new(|| row.detached());
         let mut own_groups = router.access_groups([row].into_iter());
         own_groups.retain(|own| router.may_reach(own));
+        let known = self.found.len();
         for same in moves.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)) {
             let (position, xid, is_access_group, _) = same[0];
             for own in own_groups.iter().cloned() {
@@ -410,6 +422,7 @@ impl MovedRows {
                 }
             }
         }
+        self.repeats += (self.found.len() - known).saturating_sub(own_groups.len());
         if self.bytes > self.limit_bytes {
             self.keep_first_half();
         }

@@ -431,6 +431,8 @@ impl Pipeline {
         }
         if *rows.end() != Progress::Through(span.through) {
             self.abandon_move(shared, workers, id, "out_of_memory");
+        } else if rows.is_too_much_to_route() {
+            self.abandon_move(shared, workers, id, "too_slow");
         } else if !rows.scan().is_finished()
             && rows.is_of_ticks()
             && !workers.tick_pages.admit(asker.task, &shared.tuning)

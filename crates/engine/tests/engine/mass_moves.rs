@@ -182,3 +182,14 @@ fn longest_turn(node: &mut Node) -> i64 {
     }
     longest as i64
 }
+
+#[test]
+fn a_large_project_is_not_routed_in_one_step_for_each_of_many_commits() {
+    let node = &mut crowd(DIRECT, large_project()).node;
+    (1..=USERS).for_each(|user| node.log.extend(node.database.commit([joins(user)], usize::MAX)));
+    node.effects.clear();
+    node.follow_all();
+    node.settle();
+    let behind = node.effects.iter().filter(|it| matches!(it, Effect::FellBehind { .. })).count();
+    assert_eq!(behind, USERS as usize, "each read would route 200,000 rows at once");
+}
