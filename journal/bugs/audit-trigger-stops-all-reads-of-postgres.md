@@ -9,3 +9,5 @@ A model's test of the known issues at `e2cbe868` found it, with `history/audit-t
 - **Cost.** Beside such a trigger, the setting makes Postgres discard the session's cached plans.
 
 A trigger that is `ENABLE ALWAYS`, or an installer that is no superuser, can still fail a read, with that error. The function is named only if it is PL/pgSQL and Postgres's messages are in English. We did not lend the trigger the database's search path, since a lesser role could then have code run as the installer.
+
+**Second reading.** A table with forced policies was read rightly beside an application's ordinary event trigger, for three kinds of role on Postgres 15 and 18.

@@ -7,3 +7,5 @@ A model's review of the operator's tools at `e2cbe868` found it, with `operator/
 - **Fix.** The schema is inspected through the catalog, and a sound one gets only grants. Where it must be replaced, the finding says so, and has no SQL while an engine holds the slot.
 - **Test.** The first two in `crates/postgres/tests/source/grants.rs`.
 - **Cost.** To replace a schema, stop its engine first. `--install-sql` still replaces it at any time.
+
+**Second reading.** A second model read the fix, and found no fault.

@@ -9,3 +9,5 @@ A model's stress test at `e2cbe868` found it, with `stress/dropped-tables-leave-
 - **Cost.** Such a connection makes its other functions again. A dump names its tables' readers, so one with a table that was dropped over `--retention` ago needs `--no-privileges`, or the role. Dropping the role at once would have done that to last night's backup.
 
 A dropped table's two metrics still last until the process ends.
+
+**Second reading.** Five tables were dropped beside live ones, for three kinds of role on Postgres 15 and 18. No other client refetched, and a table that came back was served.

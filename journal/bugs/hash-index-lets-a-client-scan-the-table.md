@@ -13,3 +13,5 @@ The review suggested asking whether any index has `>=` for the column. That is a
 **Cost.** One more field in a table's description, which is left out of the log unless it is set.
 
 **Test.** `a_clients_time_filter_needs_an_index_that_finds_a_range`, in [`narrowing.rs`](../../crates/sharedview/tests/protocol/attacks/narrowing.rs), failed without the fix.
+
+**Second reading.** Clients of such a filter stayed right, with no refetch, through an upgrade from `e2cbe868` and the revision of the hints that followed.

@@ -9,3 +9,5 @@ A model's test of the operator's tools at `e2cbe868` found it, with `maintenance
 - **Cost.** None beyond that fix's.
 
 `DROP ROLE` still fails for about 5 s after the table has changed hands, and so within the same transaction, unless `REASSIGN OWNED` or `DROP OWNED` comes first.
+
+**Second reading.** A second model read the fix, and found no fault.

@@ -13,3 +13,5 @@ Found by a model's review of permissions at `e2cbe868`. Script: `permissions/rot
 **Test.** The end of `published_keys_rotate_and_cannot_be_used_as_secrets`, in [`attacks.rs`](../../crates/sharedview/tests/protocol/attacks.rs). Without the fix the new key got a 401, and the replaced one a 200.
 
 `assumptions/valid-tokens-of-a-jwks-get-401` shows this too, and still fails: the library has neither ES512 nor the name `Ed25519`.
+
+**Second reading.** A second model read the fix, and found no fault.

@@ -9,3 +9,5 @@ A model's review of the operator's tools at `e2cbe868` found it, with `operator/
 - **Cost.** The SQL that is printed for an administrator is longer.
 
 Installing afresh over so many partitions is still one transaction, so that a refusal changes nothing. Run `uninstall` first.
+
+**Second reading.** A second model read the fix, and found no fault.

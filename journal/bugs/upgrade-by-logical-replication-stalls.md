@@ -9,3 +9,5 @@ A model's review of the operator's tools at `e2cbe868` found it, with `operator/
 - **Cost.** None.
 
 Without event triggers, [nothing of ours runs there](updates-fail-after-pg-upgrade-to-18.md). Dump with `--no-publications`.
+
+**Second reading.** A second model read the fix, and found no fault.

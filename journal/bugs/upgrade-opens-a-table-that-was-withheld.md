@@ -9,3 +9,5 @@ A model's review of the operator's tools at `e2cbe868` found it, with `operator/
 - **Cost.** A table that was created before an upgrade, a restore or a new installation, and not yet admitted, must have its lines uncommented.
 
 A new table is offered again until some admission or upgrade has run. Comments for all tables would close that, but would break the documented way to add a table. A new table for the record would have stopped subscribers to `FOR ALL TABLES`.
+
+**Second reading.** It found three faults: with [a lost schema](doctor-forgets-what-was-withheld-with-the-schema.md), with [a lost publication](doctor-leaves-synced-tables-out-after-a-lost-publication.md), and [at an upgrade](doctor-calls-admitted-tables-withheld-at-an-upgrade.md).

@@ -7,7 +7,11 @@ SELECT coalesce(json_agg(json_build_object('table', c.oid::regclass,
     'is_withheld', (@is_upgrade@ OR c.oid::int8 <= offered.last) AND CASE step
       -- A new role gets what another engine's role has. After a restore without privileges, only the publication tells.
       WHEN 3 THEN @has_rights@ OR NOT coalesce((SELECT bool_or(has_table_privilege(engine, c.oid, 'SELECT')) FROM unnest(engines) engine), is_listed)
-      WHEN 4 THEN NOT is_listed ELSE step = 6 END,
+      WHEN 4 THEN NOT is_listed
+      -- If the publication has been lost, the record of a table's former identity shows that it was there.
+      WHEN 6 THEN EXISTS (SELECT FROM pg_publication WHERE starts_with(pubname, 'sharedview') AND pubname !~ '_facts$')
+        OR c.oid NOT IN (SELECT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger WHERE tgname = 'sharedview_replica_identity')
+      ELSE false END,
     'owner', CASE WHEN NOT owns AND step <> 7 THEN json_build_object('name', relowner::regrole, 'is_provider', is_provider,
       'is_grantable', NOT owner.rolsuper AND NOT is_provider AND (pg_has_role(relowner, 'MEMBER WITH ADMIN OPTION')
         OR current_setting('server_version_num')::int < 160000 AND (SELECT rolcreaterole FROM pg_roles WHERE rolname = current_user))) END
@@ -56,8 +60,9 @@ FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_roles owner 
       AND (SELECT bool_and(pg_has_role(author, relowner, 'USAGE')) FROM unnest(authors || installer.oid) author) AS can_be_isolated,
     -- Another role's table matters only once an administrator has offered it.
     owns OR @is_admitted@ OR is_listed AS is_on_offer) reads,
-  -- See `note_offered` in admission.sql. An installation without that note may have been offered any table.
-  (SELECT CASE WHEN count(*) = 0 THEN 0 ELSE coalesce((SELECT substring(obj_description(note.oid, 'pg_class')
+  -- See `note_offered` in admission.sql. An installation without that note may have been offered any table, even if its schema is gone.
+  (SELECT CASE WHEN count(*) = 0 AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '@name@_facts') THEN 0
+      ELSE coalesce((SELECT substring(obj_description(note.oid, 'pg_class')
           FROM '^Table ' || note.oid || ' was offered the tables up to (\d{1,10})$')::int8
         FROM pg_class note WHERE relnamespace = to_regnamespace('@name@') AND relname = 'admitted'), 4294967295) END AS last,
       array_agg(grantee) FILTER (WHERE proname = 'repair' AND grantee NOT IN (0, proowner)) AS engines

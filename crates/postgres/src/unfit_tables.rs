@@ -31,7 +31,9 @@ pub async fn examine(
     target: &Target,
     is_on_its_own: bool,
 ) -> Result<TableFindings> {
-    let is_admitted = if installation.schema == SchemaState::Current { IS_ADMITTED } else { "false" };
+    let has_admissions = target.sql("SELECT to_json(to_regproc('@name@.admissions') IS NOT NULL)");
+    let knows_admissions = installation.can_be_called() && connection.json(&has_admissions, &[]).await?;
+    let is_admitted = if knows_admissions { IS_ADMITTED } else { "false" };
     let sql = include_str!("../sql/doctor.sql")
         .replace("@is_admitted@", is_admitted)
         .replace("@is_upgrade@", &(installation.schema == SchemaState::Outdated).to_string())
