@@ -12,22 +12,31 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [An event stream kept a row that a restore undid](event-stream-keeps-a-row-that-a-restore-undid.md): `admitted/event-stream-keeps-a-row-that-a-restore-undid`
 - [Filters ignored the database's time zone](filters-ignore-the-databases-time-zone.md): `admitted/filters-ignore-the-databases-time-zone`
 - [The former organization stayed live if `token` was asynchronous](former-organization-stays-live-with-an-async-token.md): `admitted/former-organization-stays-live-with-an-async-token`
+- [A large commit outlasted every token](large-commit-outlasts-every-token.md): `admitted/large-commit-outlasts-every-token`
 - [A large restore gave clients a 400 for ever](large-restore-gives-a-permanent-400.md): `admitted/large-restore-gives-a-permanent-400`
+- [A larger limit opened a window's past](larger-limit-opens-the-windows-past.md): `admitted/larger-limit-opens-the-windows-past`
 - [A late deploy served a lower revision](late-deploy-serves-a-lower-revision.md): `admitted/late-deploy-serves-a-lower-revision`
 - [A new member read the old primary](new-member-reads-the-old-primary.md): `admitted/new-member-reads-the-old-primary`
+- [A node outside the load balancer emptied a late one](node-outside-the-balancer-empties-a-late-one.md): `admitted/node-outside-the-balancer-empties-a-late-one`
 - [An on-demand filter missed rows because of how its value was written](on-demand-filter-by-iso-time-misses-rows.md): `admitted/on-demand-filter-by-iso-time-misses-rows`
 - [One locked table hid a revocation from TanStack DB](one-locked-table-hides-a-revocation-from-tanstack.md): `admitted/one-locked-table-hides-a-revocation-from-tanstack`
 - [A publisher's clock lifted an embargo](publishers-clock-lifts-an-embargo.md): `admitted/publishers-clock-lifts-an-embargo`
 - [A canary that was removed left its shape in force](removed-canary-leaves-its-shape-in-force.md): `admitted/removed-canary-leaves-its-shape-in-force`
+- [A restriction under another name was dropped](restriction-under-another-name-is-dropped.md): `admitted/restriction-under-another-name-is-dropped`
+- [A returning member was sent what was deleted meanwhile](returning-member-is-sent-what-was-deleted-meanwhile.md): `admitted/returning-member-is-sent-what-was-deleted-meanwhile`
 - [A rollback by a new deploy kept the leaking shape](rollback-by-redeploy-keeps-the-leaking-shape.md): `admitted/rollback-by-redeploy-keeps-the-leaking-shape`
+- [A slow first sync restarted for ever](slow-first-sync-restarts-for-ever.md): `admitted/slow-first-sync-restarts-for-ever`
 - [A standby's subscriber lost an old key while the standby was away](standbys-subscriber-loses-an-old-key.md): `admitted/standbys-subscriber-loses-an-old-key`
+- [A stranger's row failed a list, and showed that it exists](strangers-row-fails-a-list-and-shows-that-it-exists.md): `admitted/strangers-row-fails-a-list-and-shows-that-it-exists`
 - [A scalar subquery with two rows gave an empty result](subquery-with-two-rows-is-answered-as-empty.md): `admitted/subquery-with-two-rows-is-answered-as-empty`
 - [A table's owner could read with the engine's rights](table-owner-reads-with-the-engines-rights.md): `admitted/table-owner-reads-with-the-engines-rights`
+- [A wide table never loaded under Node](wide-table-never-loads-under-node.md): `admitted/wide-table-never-loads-under-node`
 - [A write landed in another company](write-lands-in-another-company.md): `admitted/write-lands-in-another-company`
 - [A guess emptied an on-demand collection](a-guess-empties-an-on-demand-collection.md): `apps/a-guess-empties-an-on-demand-collection`
 - [An on-demand join showed half of a transaction](on-demand-join-shows-half-a-transaction.md): `apps/on-demand-join-shows-half-a-transaction`
 - [An on-demand join used up the client's queries](on-demand-join-uses-up-the-clients-queries.md): `apps/on-demand-join-uses-up-the-clients-queries`
 - [An on-demand list froze, and showed the former user's rows](on-demand-list-freezes-and-shows-the-former-users-rows.md): `apps/on-demand-list-freezes-and-shows-the-former-users-rows`
+- [Open queries stayed dead after a deploy](open-queries-stay-dead-after-a-deploy.md): `apps/open-queries-stay-dead-after-a-deploy`
 - [PGlite showed the former organization's rows after a reload](pglite-shows-the-former-organisation-after-a-reload.md): `apps/pglite-shows-the-former-organisation-after-a-reload`
 - [PGlite stayed stale for good after a migration](pglite-stays-stale-for-good-after-a-migration.md): `apps/pglite-stays-stale-for-good-after-a-migration`
 - [A server's rows came back for the next user](server-rendered-rows-come-back-for-the-next-user.md): `apps/server-rendered-rows-come-back-for-the-next-user`
@@ -45,14 +54,31 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [JSON in a claim applied a write as the next user](json-in-a-claim-applies-a-write-as-the-next-user.md): `clients/json-in-a-claim-applies-a-write-as-the-next-user`
 - [JSON in a claim made all users one](json-in-a-claim-makes-all-users-one.md): `clients/json-in-a-claim-makes-all-users-one`
 - [A later client never took over a busy PGlite](later-client-never-takes-over-a-busy-pglite.md): `clients/later-client-never-takes-over-a-busy-pglite`
+- [A long ticket stopped all of a client's queries](long-ticket-stops-all-of-a-clients-queries.md): `clients/long-ticket-stops-all-of-a-clients-queries`
 - [PGlite in a browser neither saved nor erased](pglite-in-a-browser-neither-saves-nor-erases.md): `clients/pglite-in-a-browser-neither-saves-nor-erases`
 - [A page from a server went back in time](server-rendered-page-goes-back-in-time.md): `clients/server-rendered-page-goes-back-in-time`
 - [A sign-out in the earlier of two tabs erased nothing](sign-out-in-the-earlier-tab-erases-nothing.md): `clients/sign-out-in-the-earlier-tab-erases-nothing`
 - [A tab that took over without tickets dropped its rows](tab-that-takes-over-without-tickets-drops-its-rows.md): `clients/tab-that-takes-over-without-tickets-drops-its-rows`
+- [A hash index let a client's time filters scan the table](hash-index-lets-a-client-scan-the-table.md): `clock/hash-index-lets-a-client-scan-the-table`
 - [A key that changed only its text corrupted a relation with a limit](respelled-key-corrupts-a-limited-relation.md): `clock/respelled-key-corrupts-a-limited-relation`
+- [A new `max_offset_age` made current clients refetch](new-offset-age-makes-current-clients-refetch.md): `cluster/new-offset-age-makes-current-clients-refetch`
 - [An aggregate's groups ignored their collation](groups-ignore-the-collation.md): `core/groups-ignore-the-collation`
+- [An often updated related row held up the node](often-updated-related-row-holds-up-the-node.md): `core/often-updated-related-row-holds-up-the-node`
+- [A resume over a renewed permission froze the node](resume-over-a-renewed-permission-freezes-the-node.md): `core/resume-over-a-renewed-permission-freezes-the-node`
 - [A bulk update under a popular count froze the node](bulk-update-under-a-popular-count-freezes-the-node.md): `crashes/bulk-update-under-a-popular-count-freezes-the-node`
 - [One user's closed aggregates held up the log](closed-aggregates-of-one-user-hold-up-the-log.md): `crashes/closed-aggregates-of-one-user-hold-up-the-log`
+- [One user's aggregates froze the node](one-users-aggregates-freeze-the-node.md): `crashes/one-users-aggregates-freeze-the-node`
+- [Ordering related rows by text stopped the engine](ordering-related-rows-by-text-stops-the-engine.md): `crashes/ordering-related-rows-by-text-stops-the-engine`
+- [Orders of related rows exhausted memory](orders-of-related-rows-exhaust-memory.md): `crashes/orders-of-related-rows-exhaust-memory`
+- [A damaged store stopped all writes for good](damaged-store-stops-all-writes-for-good.md): `devices/damaged-store-stops-all-writes-for-good`
+- [An on-demand list froze at an offline write](on-demand-list-freezes-at-an-offline-write.md): `devices/on-demand-list-freezes-at-an-offline-write`
+- [An organization in a claim's key was ignored](organization-in-a-claims-key-is-ignored.md): `devices/organization-in-a-claims-key-is-ignored`
+- [A refusal showed the server's SQL and parameters](refusal-shows-the-servers-sql-and-parameters.md): `devices/refusal-shows-the-servers-sql-and-parameters`
+- [Saved rows were hidden after an app closed during writes](saved-rows-are-hidden-after-closing-during-writes.md): `devices/saved-rows-are-hidden-after-closing-during-writes`
+- [A write was posted to another tab's `url`](write-is-posted-to-another-tabs-url.md): `devices/write-is-posted-to-another-tabs-url`
+- [A write took an organization that its tab had not shown](write-takes-an-organization-that-its-tab-has-not-shown.md): `devices/write-takes-an-organization-that-its-tab-has-not-shown`
+- [A wrong clock threw away a saved write](wrong-clock-throws-away-a-saved-write.md): `devices/wrong-clock-throws-away-a-saved-write`
+- [An audit trigger stopped all reads of Postgres](audit-trigger-stops-all-reads-of-postgres.md): `history/audit-trigger-stops-all-reads-of-postgres`
 - [A NATS replica that had kept lost records led, and the stores started afresh](nats-replica-keeps-lost-records-and-leads.md): `history/nats-replica-keeps-lost-records-and-leads`
 - [A restored subscriber passed the proof of continuity](restored-subscriber-passes-the-proof-of-continuity.md): `history/restored-subscriber-passes-the-proof-of-continuity`
 - [An edit of the catalog that was undone left wrong rows](undone-catalog-edit-leaves-wrong-rows.md): `history/undone-catalog-edit-leaves-wrong-rows`
@@ -61,11 +87,20 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A scan that nobody had asked for blocked the application](hidden-scan-of-a-table-blocks-the-application.md): `live/hidden-scan-of-a-table-blocks-the-application`
 - [Merging small teams into a large one froze the node](merging-small-teams-into-a-large-one-freezes-the-node.md): `live/merging-small-teams-into-a-large-one-freezes-the-node`
 - [One user's window made a bulk update freeze the node](one-users-window-makes-a-bulk-update-freeze-the-node.md): `live/one-users-window-makes-a-bulk-update-freeze-the-node`
+- [Sorted lists outgrew the cache of groups](sorted-lists-outgrow-the-cache-of-groups.md): `live/sorted-lists-outgrow-the-cache-of-groups`
 - [An update of a row with many members froze the node](update-of-a-row-with-many-members-freezes-the-node.md): `live/update-of-a-row-with-many-members-freezes-the-node`
 - [A table's first client killed a concurrent index build](first-sync-kills-a-concurrent-index-build.md): `maintenance/first-sync-kills-a-concurrent-index-build`
 - [A table's first client made a parallel backup fail](first-sync-makes-a-parallel-backup-fail.md): `maintenance/first-sync-makes-a-parallel-backup-fail`
 - [An index on a function made a table unreadable](index-with-a-function-makes-a-table-unreadable.md): `maintenance/index-with-a-function-makes-a-table-unreadable`
+- [The former owner of a table with policies could not be dropped](owner-of-a-table-with-policies-cannot-be-dropped.md): `maintenance/owner-of-a-table-with-policies-cannot-be-dropped`
+- [The doctor's SQL for a new role stopped the engine](doctors-sql-for-a-new-role-stops-the-engine.md): `operator/doctors-sql-for-a-new-role-stops-the-engine`
+- [The engine locked itself out after a restore](engine-locks-itself-out-after-a-restore.md): `operator/engine-locks-itself-out-after-a-restore`
+- [The engine never started on a former subscriber](engine-never-starts-on-the-former-subscriber.md): `operator/engine-never-starts-on-the-former-subscriber`
 - [A standby that was promoted for staging took production's log](promoted-staging-standby-takes-over-the-log.md): `operator/promoted-staging-standby-takes-over-the-log`
+- [A second process said that it was ready, and then exited](second-process-says-ready-and-then-exits.md): `operator/second-process-says-ready-and-then-exits`
+- [`uninstall` failed with many partitions](uninstall-fails-with-many-partitions.md): `operator/uninstall-fails-with-many-partitions`
+- [An upgrade by logical replication stalled](upgrade-by-logical-replication-stalls.md): `operator/upgrade-by-logical-replication-stalls`
+- [An upgrade opened a table that was withheld](upgrade-opens-a-table-that-was-withheld.md): `operator/upgrade-opens-a-table-that-was-withheld`
 - [Changed limits reached only the node that was restarted](changed-limits-are-ignored-without-a-warning.md): `permissions/changed-limits-are-ignored-without-a-warning`
 - [The check against policies passed shapes that differ](check-against-rls-passes-shapes-that-differ.md): `permissions/check-against-rls-passes-shapes-that-differ`
 - [An imported function ignored its OUT parameters](imported-function-ignores-its-out-parameters.md): `permissions/imported-function-ignores-its-out-parameters`
@@ -76,9 +111,16 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [An imported policy took an empty claim for a value](imported-policy-takes-an-empty-claim-for-a-value.md): `permissions/imported-policy-takes-an-empty-claim-for-a-value`
 - [A new epoch brought back a looser shape](new-epoch-brings-back-a-looser-shape.md): `permissions/new-epoch-brings-back-a-looser-shape`
 - [A restart with a bad file broke every node](restart-with-a-bad-file-breaks-every-node.md): `permissions/restart-with-a-bad-file-breaks-every-node`
+- [A rotated key with no new id was not fetched](rotated-key-without-an-id-is-not-fetched.md): `permissions/rotated-key-without-an-id-is-not-fetched`
 - [A subquery that compared a column with itself was served](subquery-that-compares-a-column-with-itself-is-served.md): `permissions/subquery-that-compares-a-column-with-itself-is-served`
 - [Tightening an old shape missed its open streams](tightening-an-old-shape-misses-open-streams.md): `permissions/tightening-an-old-shape-misses-open-streams`
+- [An edge kept using a serve node that failed its check](edge-keeps-using-a-serve-node-that-fails-its-check.md): `record/edge-keeps-using-a-serve-node-that-fails-its-check`
+- [One broken route between NATS servers stopped the cluster](one-broken-route-between-nats-servers-stops-the-cluster.md): `record/one-broken-route-between-nats-servers-stops-the-cluster`
 - [Passing refusals made the client download its saved rows again](passing-refusals-make-the-client-drop-its-saved-rows.md): `record/passing-refusals-make-the-client-drop-its-saved-rows`
+- [A removed member began a new stream, and got the rows](removed-member-begins-a-new-stream-and-gets-the-rows.md): `record/removed-member-begins-a-new-stream-and-gets-the-rows`
+- [A serve node that lacked some shards stalled, and looked healthy](serve-node-that-lacks-some-shards-stalls-and-looks-healthy.md): `record/serve-node-that-lacks-some-shards-stalls-and-looks-healthy`
+- [A leader that nobody could call stalled everybody](unreachable-leader-stalls-everybody-and-all-look-healthy.md): `record/unreachable-leader-stalls-everybody-and-all-look-healthy`
+- [A locked table stopped lists that did not include it](locked-table-stops-lists-that-do-not-include-it.md): `related/locked-table-stops-lists-that-do-not-include-it`
 - [A related shape's filter missed a key that had trailing spaces](related-filter-misses-a-padded-key.md): `related/related-filter-misses-a-padded-key`
 - [A failed guess showed half of a write](failed-guess-shows-half-of-a-write.md): `reported/failed-guess-shows-half-of-a-write`
 - [A guess ignored that `citext` has no case](guess-ignores-that-citext-has-no-case.md): `reported/guess-ignores-that-citext-has-no-case`
@@ -87,11 +129,17 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A time with a capital M was taken for months](offset-age-with-a-capital-m-is-months.md): `reported/offset-age-with-a-capital-m-is-months`
 - [An on-demand join of 1,500 rows failed](on-demand-join-of-1500-rows-fails.md): `reported/on-demand-join-of-1500-rows-fails`
 - [The sum of an infinite interval was finite](sum-of-an-infinite-interval-is-finite.md): `reported/sum-of-an-infinite-interval-is-finite`
+- [Changing the secret ended proxied queries](changing-the-secret-ends-proxied-queries.md): `restores/changing-the-secret-ends-proxied-queries`
 - [`dev` ignored a file that was saved before its migration](dev-ignores-a-saved-file.md): `restores/dev-ignores-a-saved-file`
 - [Going back to the previous release gave wrong aggregates](going-back-gives-wrong-aggregates.md): `restores/going-back-gives-wrong-aggregates`
 - [Going back to the previous release stalled the client](going-back-stalls-our-client.md): `restores/going-back-stalls-our-client`
+- [A node with a new database password gave a false reason](new-database-password-locks-a-node-out.md): `restores/new-database-password-locks-a-node-out`
 - [A restored server that took a listed name was never seen](restored-server-behind-a-listed-name-is-never-seen.md): `restores/restored-server-behind-a-listed-name-is-never-seen`
 - [Saved rows stayed hidden after a restore](saved-rows-stay-hidden-after-a-restore.md): `restores/saved-rows-stay-hidden-after-a-restore`
+- [Dropped tables left roles and functions](dropped-tables-leave-roles-and-functions.md): `stress/dropped-tables-leave-roles-and-functions`
+- [A slow leader stayed if a commit took 3 s to reach it](slow-leader-stays-if-a-commit-takes-three-seconds.md): `stress/slow-leader-stays-if-a-commit-takes-three-seconds`
+- [A slow leader stayed if writes came in bursts](slow-leader-stays-if-writes-come-in-bursts.md): `stress/slow-leader-stays-if-writes-come-in-bursts`
+- [A `citext` key was never served if the extension had its own schema](citext-in-its-own-schema-is-never-served.md): `totals/citext-in-its-own-schema-is-never-served`
 - [Two keys that printed alike became one row](keys-that-print-alike-lose-a-row.md): `totals/keys-that-print-alike-lose-a-row`
 - [A new label of an enum broke a live minimum](new-enum-label-breaks-a-minimum.md): `totals/new-enum-label-breaks-a-minimum`
 - [A cancelled write was applied later](cancelled-write-is-applied-later.md): `writes/cancelled-write-is-applied-later`
@@ -184,17 +232,8 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 
 Each script begins with its bug's cause.
 
-- [`admitted/large-commit-outlasts-every-token`](../../tests/known-issues/admitted/large-commit-outlasts-every-token.mjs)
-- [`admitted/larger-limit-opens-the-windows-past`](../../tests/known-issues/admitted/larger-limit-opens-the-windows-past.mjs)
-- [`admitted/node-outside-the-balancer-empties-a-late-one`](../../tests/known-issues/admitted/node-outside-the-balancer-empties-a-late-one.mjs)
 - [`admitted/refreshing-a-view-refetches-every-time-filter`](../../tests/known-issues/admitted/refreshing-a-view-refetches-every-time-filter.mjs)
 - [`admitted/refusal-shows-that-hidden-rows-are-large`](../../tests/known-issues/admitted/refusal-shows-that-hidden-rows-are-large.mjs)
-- [`admitted/restriction-under-another-name-is-dropped`](../../tests/known-issues/admitted/restriction-under-another-name-is-dropped.mjs)
-- [`admitted/returning-member-is-sent-what-was-deleted-meanwhile`](../../tests/known-issues/admitted/returning-member-is-sent-what-was-deleted-meanwhile.mjs)
-- [`admitted/slow-first-sync-restarts-for-ever`](../../tests/known-issues/admitted/slow-first-sync-restarts-for-ever.mjs)
-- [`admitted/strangers-row-fails-a-list-and-shows-that-it-exists`](../../tests/known-issues/admitted/strangers-row-fails-a-list-and-shows-that-it-exists.mjs)
-- [`admitted/wide-table-never-loads-under-node`](../../tests/known-issues/admitted/wide-table-never-loads-under-node.mjs)
-- [`apps/open-queries-stay-dead-after-a-deploy`](../../tests/known-issues/apps/open-queries-stay-dead-after-a-deploy.mjs)
 - [`apps/types-accept-a-misspelt-relation`](../../tests/known-issues/apps/types-accept-a-misspelt-relation.mjs)
 - [`apps/types-of-aggregates-ignore-parsers`](../../tests/known-issues/apps/types-of-aggregates-ignore-parsers.mjs)
 - [`assumptions/default-on-a-key-column-makes-clients-refetch`](../../tests/known-issues/assumptions/default-on-a-key-column-makes-clients-refetch.mjs)
@@ -205,62 +244,32 @@ Each script begins with its bug's cause.
 - [`assumptions/waiting-for-a-position-takes-twelve-seconds`](../../tests/known-issues/assumptions/waiting-for-a-position-takes-twelve-seconds.mjs)
 - [`channels/dead-connection-uses-up-the-users-quota`](../../tests/known-issues/channels/dead-connection-uses-up-the-users-quota.mjs)
 - [`channels/spent-budget-empties-open-queries-at-a-reconnect`](../../tests/known-issues/channels/spent-budget-empties-open-queries-at-a-reconnect.mjs)
-- [`clients/long-ticket-stops-all-of-a-clients-queries`](../../tests/known-issues/clients/long-ticket-stops-all-of-a-clients-queries.mjs) ([notes](long-ticket-stops-all-of-a-clients-queries.md))
 - [`clients/sse-over-http2-retries-on-the-dead-connection`](../../tests/known-issues/clients/sse-over-http2-retries-on-the-dead-connection.mjs) ([notes](sse-over-http2-retries-on-the-dead-connection.md))
-- [`clock/hash-index-lets-a-client-scan-the-table`](../../tests/known-issues/clock/hash-index-lets-a-client-scan-the-table.mjs)
 - [`clock/one-users-time-filters-exhaust-memory`](../../tests/known-issues/clock/one-users-time-filters-exhaust-memory.mjs)
 - [`clock/rows-that-came-due-make-a-resume-slow`](../../tests/known-issues/clock/rows-that-came-due-make-a-resume-slow.mjs)
 - [`clock/strangers-rows-cause-a-refetch-each-second`](../../tests/known-issues/clock/strangers-rows-cause-a-refetch-each-second.mjs)
 - [`core/latest-related-row-never-catches-up-after-an-outage`](../../tests/known-issues/core/latest-related-row-never-catches-up-after-an-outage.mjs) ([notes](latest-related-row-never-catches-up-after-an-outage.md))
-- [`core/often-updated-related-row-holds-up-the-node`](../../tests/known-issues/core/often-updated-related-row-holds-up-the-node.mjs) ([notes](often-updated-related-row-holds-up-the-node.md))
-- [`core/resume-over-a-renewed-permission-freezes-the-node`](../../tests/known-issues/core/resume-over-a-renewed-permission-freezes-the-node.mjs) ([notes](resume-over-a-renewed-permission-freezes-the-node.md))
 - [`core/store-outage-counts-as-time-away-on-an-edge`](../../tests/known-issues/core/store-outage-counts-as-time-away-on-an-edge.mjs) ([notes](store-outage-counts-as-time-away-on-an-edge.md))
 - [`core/touching-a-project-retests-its-tasks-for-every-member`](../../tests/known-issues/core/touching-a-project-retests-its-tasks-for-every-member.mjs) ([notes](touching-a-project-retests-its-tasks-for-every-member.md))
-- [`crashes/one-users-aggregates-freeze-the-node`](../../tests/known-issues/crashes/one-users-aggregates-freeze-the-node.mjs)
-- [`crashes/ordering-related-rows-by-text-stops-the-engine`](../../tests/known-issues/crashes/ordering-related-rows-by-text-stops-the-engine.mjs)
-- [`crashes/orders-of-related-rows-exhaust-memory`](../../tests/known-issues/crashes/orders-of-related-rows-exhaust-memory.mjs)
-- [`history/audit-trigger-stops-all-reads-of-postgres`](../../tests/known-issues/history/audit-trigger-stops-all-reads-of-postgres.mjs)
 - [`history/import-outruns-the-store-and-everybody-refetches`](../../tests/known-issues/history/import-outruns-the-store-and-everybody-refetches.mjs)
 - [`history/new-default-before-a-crash-makes-everybody-refetch`](../../tests/known-issues/history/new-default-before-a-crash-makes-everybody-refetch.mjs)
 - [`history/one-rolled-back-savepoint-turns-streaming-off-for-good`](../../tests/known-issues/history/one-rolled-back-savepoint-turns-streaming-off-for-good.mjs)
 - [`history/restart-during-a-backfill-fills-postgress-disk-for-ever`](../../tests/known-issues/history/restart-during-a-backfill-fills-postgress-disk-for-ever.mjs)
-- [`live/sorted-lists-outgrow-the-cache-of-groups`](../../tests/known-issues/live/sorted-lists-outgrow-the-cache-of-groups.mjs)
 - [`maintenance/analyze-in-an-open-transaction-keeps-every-leader-out`](../../tests/known-issues/maintenance/analyze-in-an-open-transaction-keeps-every-leader-out.mjs) ([notes](analyze-in-an-open-transaction-keeps-every-leader-out.md))
 - [`maintenance/explain-suggests-an-index-that-postgres-refuses`](../../tests/known-issues/maintenance/explain-suggests-an-index-that-postgres-refuses.mjs) ([notes](explain-suggests-an-index-that-postgres-refuses.md))
 - [`maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`](../../tests/known-issues/maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique.mjs) ([notes](new-primary-key-ends-queries-that-need-the-old-one-unique.md))
-- [`maintenance/owner-of-a-table-with-policies-cannot-be-dropped`](../../tests/known-issues/maintenance/owner-of-a-table-with-policies-cannot-be-dropped.mjs) ([notes](owner-of-a-table-with-policies-cannot-be-dropped.md))
-- [`operator/doctors-sql-for-a-new-role-stops-the-engine`](../../tests/known-issues/operator/doctors-sql-for-a-new-role-stops-the-engine.mjs)
-- [`operator/engine-locks-itself-out-after-a-restore`](../../tests/known-issues/operator/engine-locks-itself-out-after-a-restore.mjs)
-- [`operator/engine-never-starts-on-the-former-subscriber`](../../tests/known-issues/operator/engine-never-starts-on-the-former-subscriber.mjs)
-- [`operator/second-process-says-ready-and-then-exits`](../../tests/known-issues/operator/second-process-says-ready-and-then-exits.mjs)
-- [`operator/uninstall-fails-with-many-partitions`](../../tests/known-issues/operator/uninstall-fails-with-many-partitions.mjs)
 - [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs)
-- [`operator/upgrade-by-logical-replication-stalls`](../../tests/known-issues/operator/upgrade-by-logical-replication-stalls.mjs)
-- [`operator/upgrade-opens-a-table-that-was-withheld`](../../tests/known-issues/operator/upgrade-opens-a-table-that-was-withheld.mjs)
 - [`permissions/check-passes-shapes-that-cannot-be-served`](../../tests/known-issues/permissions/check-passes-shapes-that-cannot-be-served.mjs)
 - [`permissions/one-failing-filter-refuses-all-of-a-users-filters`](../../tests/known-issues/permissions/one-failing-filter-refuses-all-of-a-users-filters.mjs)
-- [`permissions/rotated-key-without-an-id-is-not-fetched`](../../tests/known-issues/permissions/rotated-key-without-an-id-is-not-fetched.mjs)
 - [`permissions/why-fails-on-shapes-that-are-served`](../../tests/known-issues/permissions/why-fails-on-shapes-that-are-served.mjs)
-- [`record/edge-keeps-using-a-serve-node-that-fails-its-check`](../../tests/known-issues/record/edge-keeps-using-a-serve-node-that-fails-its-check.mjs)
-- [`record/one-broken-route-between-nats-servers-stops-the-cluster`](../../tests/known-issues/record/one-broken-route-between-nats-servers-stops-the-cluster.mjs)
-- [`record/removed-member-begins-a-new-stream-and-gets-the-rows`](../../tests/known-issues/record/removed-member-begins-a-new-stream-and-gets-the-rows.mjs)
-- [`record/serve-node-that-lacks-some-shards-stalls-and-looks-healthy`](../../tests/known-issues/record/serve-node-that-lacks-some-shards-stalls-and-looks-healthy.mjs)
-- [`record/unreachable-leader-stalls-everybody-and-all-look-healthy`](../../tests/known-issues/record/unreachable-leader-stalls-everybody-and-all-look-healthy.mjs)
 - [`record/window-that-grows-after-new-statistics-is-refetched`](../../tests/known-issues/record/window-that-grows-after-new-statistics-is-refetched.mjs)
 - [`related/each-change-of-permission-looks-up-every-related-row`](../../tests/known-issues/related/each-change-of-permission-looks-up-every-related-row.mjs)
 - [`related/hidden-related-rows-put-the-node-out-of-service`](../../tests/known-issues/related/hidden-related-rows-put-the-node-out-of-service.mjs)
-- [`related/locked-table-stops-lists-that-do-not-include-it`](../../tests/known-issues/related/locked-table-stops-lists-that-do-not-include-it.mjs)
 - [`related/nested-relations-fall-behind-an-import`](../../tests/known-issues/related/nested-relations-fall-behind-an-import.mjs)
 - [`related/relation-with-a-rare-match-is-scanned-for-each-change`](../../tests/known-issues/related/relation-with-a-rare-match-is-scanned-for-each-change.mjs)
 - [`reported/credentials-with-trailing-spaces-are-refused`](../../tests/known-issues/reported/credentials-with-trailing-spaces-are-refused.mjs)
-- [`restores/changing-the-secret-ends-proxied-queries`](../../tests/known-issues/restores/changing-the-secret-ends-proxied-queries.mjs)
-- [`restores/new-database-password-locks-a-node-out`](../../tests/known-issues/restores/new-database-password-locks-a-node-out.mjs)
 - [`searches/count-with-a-search-makes-leaving-a-team-late`](../../tests/known-issues/searches/count-with-a-search-makes-leaving-a-team-late.mjs)
 - [`searches/moving-projects-makes-filtered-windows-late`](../../tests/known-issues/searches/moving-projects-makes-filtered-windows-late.mjs)
-- [`stress/dropped-tables-leave-roles-and-functions`](../../tests/known-issues/stress/dropped-tables-leave-roles-and-functions.mjs)
-- [`stress/slow-leader-stays-if-a-commit-takes-three-seconds`](../../tests/known-issues/stress/slow-leader-stays-if-a-commit-takes-three-seconds.mjs)
-- [`stress/slow-leader-stays-if-writes-come-in-bursts`](../../tests/known-issues/stress/slow-leader-stays-if-writes-come-in-bursts.mjs)
-- [`totals/citext-in-its-own-schema-is-never-served`](../../tests/known-issues/totals/citext-in-its-own-schema-is-never-served.mjs)
 - [`totals/one-longer-row-ends-a-few-filtered-counts`](../../tests/known-issues/totals/one-longer-row-ends-a-few-filtered-counts.mjs)
 - [`totals/strangers-citext-refuses-everybodys-shape`](../../tests/known-issues/totals/strangers-citext-refuses-everybodys-shape.mjs)
 - [`writes/takeover-from-a-frozen-tab-gets-slower`](../../tests/known-issues/writes/takeover-from-a-frozen-tab-gets-slower.mjs)
