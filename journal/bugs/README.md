@@ -70,6 +70,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [One user's aggregates froze the node](one-users-aggregates-freeze-the-node.md): `crashes/one-users-aggregates-freeze-the-node`
 - [Ordering related rows by text stopped the engine](ordering-related-rows-by-text-stops-the-engine.md): `crashes/ordering-related-rows-by-text-stops-the-engine`
 - [Orders of related rows exhausted memory](orders-of-related-rows-exhaust-memory.md): `crashes/orders-of-related-rows-exhaust-memory`
+- [Open queries stayed dead after a deploy](open-queries-stay-dead-after-a-deploy.md): `devices/brief-404-ends-a-proxied-query-for-good`
 - [A damaged store stopped all writes for good](damaged-store-stops-all-writes-for-good.md): `devices/damaged-store-stops-all-writes-for-good`
 - [An on-demand list froze at an offline write](on-demand-list-freezes-at-an-offline-write.md): `devices/on-demand-list-freezes-at-an-offline-write`
 - [An organization in a claim's key was ignored](organization-in-a-claims-key-is-ignored.md): `devices/organization-in-a-claims-key-is-ignored`
@@ -221,11 +222,20 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A write was applied on another server](write-is-applied-on-another-server.md)
 - [A wrong `author` blocked all later writes](wrong-author-blocks-writes-for-good.md)
 
+## Tried, and only eased or without success
+
+- [`clock/one-users-time-filters-exhaust-memory`](../../tests/known-issues/clock/one-users-time-filters-exhaust-memory.mjs) ([notes](one-users-time-filters-exhaust-memory.md))
+- [`cluster/adding-users-one-by-one-freezes-the-node`](../../tests/known-issues/cluster/adding-users-one-by-one-freezes-the-node.mjs) ([notes](adding-users-one-by-one-freezes-the-node.md))
+- [`related/hidden-related-rows-put-the-node-out-of-service`](../../tests/known-issues/related/hidden-related-rows-put-the-node-out-of-service.mjs) ([notes](hidden-related-rows-put-the-node-out-of-service.md))
+- [`operator/dump-without-the-engines-schema-does-not-restore`](../../tests/known-issues/operator/dump-without-the-engines-schema-does-not-restore.mjs) ([notes](dump-without-the-engines-schema-does-not-restore.md))
+
 ## Weighed, with no fix built
 
 - [`clients/await-txid-confirms-everything-after-a-wraparound`](../../tests/known-issues/clients/await-txid-confirms-everything-after-a-wraparound.mjs) ([notes](await-txid-confirms-everything-after-a-wraparound.md))
 - [`clients/await-txid-confirms-unwritten-rows-after-a-restore`](../../tests/known-issues/clients/await-txid-confirms-unwritten-rows-after-a-restore.mjs) ([notes](await-txid-confirms-unwritten-rows-after-a-restore.md))
-- [`operator/dump-without-the-engines-schema-does-not-restore`](../../tests/known-issues/operator/dump-without-the-engines-schema-does-not-restore.mjs) ([notes](dump-without-the-engines-schema-does-not-restore.md))
+- [`admitted/refusal-shows-that-hidden-rows-are-large`](../../tests/known-issues/admitted/refusal-shows-that-hidden-rows-are-large.mjs) ([notes](refusal-shows-that-hidden-rows-are-large.md))
+- [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs) ([notes](updates-fail-after-pg-upgrade-to-18.md))
+- [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs) ([notes](generated-column-makes-the-applications-updates-fail.md))
 - The three bugs of [`pglite-sync`](pglite-after-a-cut-response.md), whose scripts are back in `operations`. No server can mend them.
 
 ## Not reached yet
@@ -233,11 +243,9 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 Each script begins with its bug's cause.
 
 - [`admitted/refreshing-a-view-refetches-every-time-filter`](../../tests/known-issues/admitted/refreshing-a-view-refetches-every-time-filter.mjs)
-- [`admitted/refusal-shows-that-hidden-rows-are-large`](../../tests/known-issues/admitted/refusal-shows-that-hidden-rows-are-large.mjs)
 - [`apps/types-accept-a-misspelt-relation`](../../tests/known-issues/apps/types-accept-a-misspelt-relation.mjs)
 - [`apps/types-of-aggregates-ignore-parsers`](../../tests/known-issues/apps/types-of-aggregates-ignore-parsers.mjs)
 - [`assumptions/default-on-a-key-column-makes-clients-refetch`](../../tests/known-issues/assumptions/default-on-a-key-column-makes-clients-refetch.mjs)
-- [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs)
 - [`assumptions/nginx-serves-uncacheable-answers-one-by-one`](../../tests/known-issues/assumptions/nginx-serves-uncacheable-answers-one-by-one.mjs)
 - [`assumptions/reindex-changes-the-key-for-good`](../../tests/known-issues/assumptions/reindex-changes-the-key-for-good.mjs)
 - [`assumptions/valid-tokens-of-a-jwks-get-401`](../../tests/known-issues/assumptions/valid-tokens-of-a-jwks-get-401.mjs)
@@ -245,7 +253,6 @@ Each script begins with its bug's cause.
 - [`channels/dead-connection-uses-up-the-users-quota`](../../tests/known-issues/channels/dead-connection-uses-up-the-users-quota.mjs)
 - [`channels/spent-budget-empties-open-queries-at-a-reconnect`](../../tests/known-issues/channels/spent-budget-empties-open-queries-at-a-reconnect.mjs)
 - [`clients/sse-over-http2-retries-on-the-dead-connection`](../../tests/known-issues/clients/sse-over-http2-retries-on-the-dead-connection.mjs) ([notes](sse-over-http2-retries-on-the-dead-connection.md))
-- [`clock/one-users-time-filters-exhaust-memory`](../../tests/known-issues/clock/one-users-time-filters-exhaust-memory.mjs)
 - [`clock/rows-that-came-due-make-a-resume-slow`](../../tests/known-issues/clock/rows-that-came-due-make-a-resume-slow.mjs)
 - [`clock/strangers-rows-cause-a-refetch-each-second`](../../tests/known-issues/clock/strangers-rows-cause-a-refetch-each-second.mjs)
 - [`core/latest-related-row-never-catches-up-after-an-outage`](../../tests/known-issues/core/latest-related-row-never-catches-up-after-an-outage.mjs) ([notes](latest-related-row-never-catches-up-after-an-outage.md))
@@ -258,13 +265,11 @@ Each script begins with its bug's cause.
 - [`maintenance/analyze-in-an-open-transaction-keeps-every-leader-out`](../../tests/known-issues/maintenance/analyze-in-an-open-transaction-keeps-every-leader-out.mjs) ([notes](analyze-in-an-open-transaction-keeps-every-leader-out.md))
 - [`maintenance/explain-suggests-an-index-that-postgres-refuses`](../../tests/known-issues/maintenance/explain-suggests-an-index-that-postgres-refuses.mjs) ([notes](explain-suggests-an-index-that-postgres-refuses.md))
 - [`maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`](../../tests/known-issues/maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique.mjs) ([notes](new-primary-key-ends-queries-that-need-the-old-one-unique.md))
-- [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs)
 - [`permissions/check-passes-shapes-that-cannot-be-served`](../../tests/known-issues/permissions/check-passes-shapes-that-cannot-be-served.mjs)
 - [`permissions/one-failing-filter-refuses-all-of-a-users-filters`](../../tests/known-issues/permissions/one-failing-filter-refuses-all-of-a-users-filters.mjs)
 - [`permissions/why-fails-on-shapes-that-are-served`](../../tests/known-issues/permissions/why-fails-on-shapes-that-are-served.mjs)
 - [`record/window-that-grows-after-new-statistics-is-refetched`](../../tests/known-issues/record/window-that-grows-after-new-statistics-is-refetched.mjs)
 - [`related/each-change-of-permission-looks-up-every-related-row`](../../tests/known-issues/related/each-change-of-permission-looks-up-every-related-row.mjs)
-- [`related/hidden-related-rows-put-the-node-out-of-service`](../../tests/known-issues/related/hidden-related-rows-put-the-node-out-of-service.mjs)
 - [`related/nested-relations-fall-behind-an-import`](../../tests/known-issues/related/nested-relations-fall-behind-an-import.mjs)
 - [`related/relation-with-a-rare-match-is-scanned-for-each-change`](../../tests/known-issues/related/relation-with-a-rare-match-is-scanned-for-each-change.mjs)
 - [`reported/credentials-with-trailing-spaces-are-refused`](../../tests/known-issues/reported/credentials-with-trailing-spaces-are-refused.mjs)

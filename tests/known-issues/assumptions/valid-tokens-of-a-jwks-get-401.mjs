@@ -1,14 +1,11 @@
 // Tokens that a key of the JWKS has signed get a 401, for which applications sign their users out.
 //
-// 1. After the issuer has added a key, its tokens are refused for up to five minutes if they have no `kid`, which RFC 7515 makes
-//    optional. The same goes for a new key under the old `kid`. The JWKS is not read again.
-// 2. ES512 tokens, and those whose `alg` is `Ed25519` (RFC 9864), are always refused as "not a signed JWT".
+// ES512 tokens, and those whose `alg` is `Ed25519` (RFC 9864), are always refused as "not a signed JWT".
 //
 // Promise: docs/permissions.md, the engine verifies a token "with the RSA, ECDSA or Ed25519 keys at --jwks-url. It reads those
 //   every five minutes, and when it meets an unknown key."
 // Control: ES256 and EdDSA tokens pass, and so does a new key with a new `kid`.
-// Cause: in crates/http/src/access/tokens.rs, `Keys::for_id` reads the JWKS only if no known key could have the token's id, and
-//   not when all of those fail. `jsonwebtoken::decode_header` knows neither algorithm.
+// Cause: in crates/http/src/access/tokens.rs, `jsonwebtoken::decode_header` knows neither algorithm.
 import crypto from 'node:crypto';
 import http from 'node:http';
 import { Postgres, port, sleep, until } from '../lib.mjs';
