@@ -31,14 +31,14 @@ pub struct Timekeeper {
     /// The newest transaction, with the latest time of any.
     latest: Anchor,
     /// How far earlier leaders had broadcast.
-    broadcast: Position,
+    pub broadcast: Position,
     /// How far the source had come before the last gap's incarnation was named. No other history with that name can
     /// differ up to here, so the many gaps of one long outage need only one incarnation.
     settled: Position,
     longest_gap: Duration,
     /// The latest stretch of the source's time in which its clock has been heard with no gap.
     heard: Range<i64>,
-    last_reading: Option<i64>,
+    pub last_reading: Option<i64>,
     /// An instant, and the latest time that the source's clock can then have shown if it has not jumped since. A reading
     /// that is delayed only seems earlier, so no pause or backlog looks like a jump.
     compared: Option<(Instant, i64)>,

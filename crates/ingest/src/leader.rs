@@ -8,7 +8,8 @@ use futures::StreamExt;
 use metrics::{counter, gauge, histogram};
 use sv_model::{Batch, Change, Checkpoint, Clock, Position, planted};
 use sv_ports::{
-    Anchor, IncarnationStart, OpenedSource, Publisher, SavedLog, SourceEvent, SourceSession, watch,
+    Anchor, CatalogEvent, IncarnationStart, OpenedSource, Publisher, SavedLog, SourceEvent, SourceSession,
+    watch,
 };
 use sv_sort::Sorter;
 use tokio::task::{JoinSet, yield_now};
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::Config;
 use crate::acknowledgements::Acknowledgements;
 use crate::batcher::Batcher;
+use crate::clock::{LocalCommit, is_lapse};
 use crate::continuity::{Discontinuity, Proof};
 use crate::election::{StepDown, next_events};
 use crate::incarnations::{self, Timekeeper};
@@ -52,6 +54,7 @@ pub struct Leader {
     timekeeper: Timekeeper,
     replicated_times: ReplicatedTimes,
     clock: Clock,
+    last_local: LocalCommit,
     netting: Netting,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
@@ -98,6 +101,7 @@ impl Leader {
             timekeeper: Timekeeper::new(saved, config.anchor_interval),
             replicated_times,
             clock: saved.clock,
+            last_local: LocalCommit { time: saved.clock.0.unwrap_or_default(), read_at: Instant::now() },
             open: None,
             last_batch: Instant::now(),
             alive: false,
@@ -187,6 +191,11 @@ impl Leader {
                     let logged = |proof: &Proof| if is_saved && proof.awaits(sent) { sent } else { anchor };
                     self.prove(|proof| proof.transaction(logged(proof))).await?;
                     self.end_incarnation_at_gap(anchor, origin).await?;
+                    if origin == Origin::Local {
+                        self.last_local = LocalCommit { time: anchor.committed_at, read_at: Instant::now() };
+                    } else {
+                        self.end_incarnation_at_lapse(sent).await?;
+                    }
                     self.begin(anchor, origin);
                 }
                 SourceEvent::Change(change, written_at) if self.open.is_some() => {
@@ -271,13 +280,38 @@ impl Leader {
         let gap = self.timekeeper.gap_before(next, origin, self.batcher.frontier());
         if let Some(after) = gap.filter(|_| self.starts.is_empty()) {
             tracing::info!(%after, "the source's time has a gap, which a restore could explain");
-            let Leadership { session, epoch, .. } = &*self.leadership;
-            self.timekeeper.settle(session.head().await?);
-            self.starts.push(incarnations::begin(&**session, *epoch, after).await?);
-            // This also waits until the standbys know of the incarnation.
-            session.record_broadcast_limit().await?;
+            self.end_incarnation(after).await?;
         }
         Ok(())
+    }
+
+    /// Has the [clock](crate::clock) stop at a replicated transaction that may have committed long after its last tick.
+    async fn end_incarnation_at_lapse(&mut self, next: Anchor) -> Result<(), StepDown> {
+        let after = self.batcher.frontier().max(self.timekeeper.broadcast);
+        let is_soon = |sent_at| self.leadership.is_soon_after(self.last_local, sent_at);
+        if self.clock.is_stopped()
+            || next.position <= after
+            || self.timekeeper.last_reading.is_none_or(is_soon)
+        {
+            return Ok(());
+        }
+        // Up to an end that is already named, a leader was there to keep time, and an earlier end would make all its
+        // clients refetch. But after a crash of the source that end is only a bound, so the publisher's time is heard too.
+        let is_late = is_lapse(self.last_local.time, next.committed_at);
+        if self.starts.first().is_none_or(|named| next.position <= named.after && is_late) {
+            tracing::info!(%after, "nobody kept time while rows were replicated, so queries with now() refetch");
+            self.end_incarnation(after).await?;
+        }
+        Ok(())
+    }
+
+    /// `after` must be before any end that is already named.
+    async fn end_incarnation(&mut self, after: Position) -> Result<(), StepDown> {
+        let Leadership { session, epoch, .. } = &*self.leadership;
+        self.timekeeper.settle(session.head().await?);
+        self.starts.insert(0, incarnations::begin(&**session, *epoch, after).await?);
+        // This also waits until the standbys know of the incarnation.
+        Ok(session.record_broadcast_limit().await?)
     }
 
     fn begin(&mut self, anchor: Anchor, origin: Origin) {
@@ -289,6 +323,9 @@ impl Leader {
         if passed > 0 {
             self.netting.begin_incarnation(self.starts[0].after, self.starts[passed - 1].incarnation);
             self.starts.drain(..passed);
+            if origin != Origin::Local {
+                self.netting.catalog_event(CatalogEvent::Left(Clock::TABLE));
+            }
         }
     }
 

@@ -376,7 +376,8 @@ impl SourceSession for Session {
     async fn restart_record(&self, saved: &SavedLog) -> Result<RestartRecord, IngestError> {
         let state = self.connection.database.state();
         let starts = state.starts.iter().filter(|(epoch, _)| *epoch == saved.checkpoint.epoch);
-        let starts = starts.map(|(_, start)| *start).collect();
+        let mut starts = Vec::from_iter(starts.map(|(_, start)| *start));
+        starts.sort_by_key(|start| start.after);
         Ok(RestartRecord {
             starts,
             broadcast_limit: Some(state.broadcast_limit),

@@ -107,3 +107,75 @@ async fn a_log_that_an_earlier_release_ended_with_a_publishers_time_goes_on() {
         assert_eq!(reader.epochs(), 1);
     }
 }
+
+/// Lets the source's time run from 10,000 s, and has a query use it.
+async fn use_clock(world: &World, leader: &impl Ingest) -> Position {
+    world
+        .database
+        .set(|state| (state.clock, state.clock_runs_from) = (seconds(10_000), Some(Instant::now())));
+    leader.join(Clock::name()).await.unwrap();
+    leader.arrange(vec![Arrangement { table: Clock::TABLE, ..by(&[Clock::ID]) }]).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_stops_before_what_was_replicated_while_nobody_kept_time() {
+    for publishers_time in [0, 10_005, 20_000].map(seconds) {
+        for (is_leader_lost, has_local_commit) in [(true, false), (true, true), (false, false)] {
+            let (world, leader, reader) = World::running(config()).await;
+            reader.reach(use_clock(&world, &*leader).await).await;
+            let leader = (!is_leader_lost).then_some(leader);
+            world.database.set(|state| state.refuses_commits = true);
+            if has_local_commit {
+                world.database.commit([]);
+            }
+            sleep(seconds(5)).await;
+            let late = world.database.apply(publishers_time, [write("", "1 late")]);
+            world.database.set(|state| state.refuses_commits = false);
+            let _leader = leader.unwrap_or_else(|| world.ingester());
+            let catalog = reader.transaction(late).await.catalog;
+            assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)));
+            assert_eq!(reader.epochs(), 1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_stops_although_a_crash_of_the_source_hides_when_the_leader_left() {
+    let (world, leader, reader) = World::running(config()).await;
+    reader.reach(use_clock(&world, &*leader).await).await;
+    drop(leader);
+    sleep(seconds(5)).await;
+    let late = world.database.apply(seconds(10_005), [write("", "1 late")]);
+    world.database.set(|state| (state.broadcast_limit, state.recorder) = (state.head, None));
+    let _leader = world.ingester();
+    assert!(reader.transaction(late).await.catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_goes_on_under_a_leader_that_is_only_behind() {
+    let (world, leader, reader) = World::running(config()).await;
+    reader.reach(use_clock(&world, &*leader).await).await;
+    for delay in [3000, 300, 0] {
+        world.database.set(|state| state.stream_delay = millis(delay));
+        for _ in 0..100 {
+            world.database.apply(seconds(20_000), []);
+            sleep(millis(100)).await;
+        }
+    }
+    reader.reach(world.database.commit([])).await;
+    assert!(reader.seen().catalog.tables.contains_key(&Clock::TABLE));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the slot has not moved")]
+async fn known_issue_the_slot_moves_while_a_backlog_of_replicated_transactions_is_read() {
+    let (world, leader, reader) = World::running(config()).await;
+    drop(leader);
+    let applied = Vec::from_iter((0..2000).map(|_| world.database.apply(seconds(5), [])));
+    world.database.set(|state| state.stream_delay = millis(100));
+    let _leader = world.ingester();
+    for position in &applied[..1500] {
+        reader.reach(*position).await;
+    }
+    assert!(world.database.state().slot > applied[0], "the slot has not moved");
+}

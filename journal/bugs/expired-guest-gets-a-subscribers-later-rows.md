@@ -1,0 +1,35 @@
+# On a subscriber, a guest got rows from after her access had run out
+
+Two models found this, in reviews of the operator's tools and of the core at `37179653`. Their scripts are `upkeep/expired-guest-gets-a-subscribers-later-rows` and `cluster/expired-permission-admits-replicated-rows`.
+
+## How it showed
+
+The database was a logical subscriber. A permission with `expires_at > now()` ran out while the engine was down. Afterwards the guest was sent every row that was replicated in the rest of the outage.
+
+## Cause
+
+Since [an earlier fix](publishers-clock-lifts-an-embargo.md), only the database's own commits move `now()`. On a subscriber the leader makes all of those, so an outage has none.
+
+## Fix
+
+A replicated transaction goes by the clock's reading only if it surely committed within two seconds of the last own commit. Either Postgres sent it that soon and the leader has not stalled since, or this leader committed a tick that soon.
+Otherwise the clock's table leaves the catalog at that transaction, and queries with `now()` refetch. The table joins again by a commit after the backlog.
+
+Every leader must write the same log, and this decision is not a function of the WAL. So the leader begins an incarnation, which Postgres remembers, and any incarnation that begins with a replicated transaction stops the clock.
+
+A leader that is behind now also commits a tick each second, so that lag alone costs no refetch.
+
+We weighed ticking by the publisher's time, capped by the next own commit. That holds back the whole backlog, and still leaks if the publisher's clock is wrong in either direction.
+
+## Cost
+
+On a busy subscriber, queries with `now()` refetch after an outage of one to two seconds or more, and may after any restart. Each tick that the leader commits, on any database, takes one more small query.
+
+## What is left
+
+- A shorter outage can admit a row that was written up to two seconds after the last tick.
+- If Postgres crashes while the engine is down, it forgets how far the log was broadcast. Up to the crash, the clock then stops only if the publisher's time shows the lapse too. A publisher whose clock is behind can hide as much of it.
+
+## Tests
+
+The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. Real processes under steady replicated writes also sent no late row after a kill, a pause, and a crash of Postgres during either.
