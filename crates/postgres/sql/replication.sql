@@ -6,8 +6,11 @@ SELECT json_build_object(
     FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT temporary ORDER BY slot_name),
   'awaited_slots', ARRAY(SELECT lower(name[1])
     FROM regexp_matches(current_setting('synchronized_standby_slots', true), '\w+', 'g') name),
-  'other_walsenders', (SELECT count(*) FROM pg_stat_replication WHERE application_name <> 'sharedview'
-    AND pid NOT IN (SELECT active_pid FROM pg_replication_slots WHERE slot_type = 'logical' AND active)),
+  'other_walsenders', (SELECT count(*) FROM pg_stat_replication WHERE application_name NOT IN ('sharedview', 'pg_basebackup')
+    -- A backup may have another name. Not every role can see the state.
+    AND state IS DISTINCT FROM 'backup'
+    AND pid NOT IN (SELECT active_pid FROM pg_replication_slots
+      WHERE active AND (slot_type = 'logical' OR temporary AND starts_with(slot_name, 'pg_basebackup_')))),
   'primary_slot_name', current_setting('primary_slot_name'),
   -- Some providers' primaries refuse to read this view.
   'is_receiving', CASE WHEN pg_is_in_recovery() THEN EXISTS (SELECT FROM pg_stat_wal_receiver) ELSE false END,

@@ -24,7 +24,7 @@ use crate::restart_points::RestartPoints;
 use crate::session::SessionState;
 use crate::symptoms::Walsender;
 use crate::visibility::Snapshot;
-use crate::zone::ZoneWatch;
+use crate::zone;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: u32 = 2;
@@ -82,7 +82,6 @@ pub fn spawn(connection: Connection, session: Arc<SessionState>) {
             last_head: Position::default(),
             settled: None,
             restart_points: RestartPoints::default(),
-            zone: ZoneWatch::default(),
             sweeper: Sweeper::default(),
         };
         let Err(error) = session.during(monitor.run()).await;
@@ -115,7 +114,6 @@ struct Monitor<'a> {
     /// The engine's catalog at the last round, if that left no table to be checked.
     settled: Option<Arc<Catalog>>,
     restart_points: RestartPoints,
-    zone: ZoneWatch,
     sweeper: Sweeper,
 }
 
@@ -160,7 +158,9 @@ impl Monitor<'_> {
         self.checked.retain(|table, _| is_settled || catalog.tables.contains_key(table));
         let tables = if is_settled { Vec::new() } else { catalog.tables.values().cloned().collect() };
         let changed = answered(self.survey(tables)).await?;
-        answered(self.zone.check(&mut self.connection, self.session)).await?;
+        if let Some(new) = answered(zone::check(&mut self.connection, self.session)).await? {
+            self.connection = new;
+        }
         let mut is_complete = is_settled || self.keep_tables_writable().await?;
         for (table, fingerprint) in changed {
             match answered(self.connection.execute(&recheck, &[&table.id.0.to_string()])).await {

@@ -18,6 +18,11 @@ const SETTINGS: &str = "WITH overrides AS (
     'of_session', (SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'),
     'is_superuser', (SELECT rolsuper FROM pg_roles WHERE rolname = current_user))";
 
+/// Whether the session began under a zone that `ALTER ROLE` or `ALTER DATABASE` had set. To see that, it puts that zone
+/// back until the end of the transaction.
+const BEGAN_OVERRIDDEN: &str = "SELECT to_json(CASE WHEN set_config('TimeZone', NULL, true) IS NOT NULL THEN
+  (SELECT source IN ('global', 'database', 'user', 'database user') FROM pg_settings WHERE name = 'TimeZone') END)";
+
 /// The zone on the server's command line, or else in its files. Only a superuser can read those.
 const CONFIGURED: &str = r#"SELECT to_json(coalesce(
   substring(encode(pg_read_binary_file('postmaster.opts', 0, 1 << 20, true), 'escape') FROM '(?i).*"(?:--|-c)?timezone=([^"]*)'),
@@ -62,23 +67,18 @@ pub async fn find(connection: &mut Connection) -> Result<Option<String>> {
     connection.json::<Settings>(SETTINGS, &[]).await?.other_than_utc(connection).await
 }
 
-/// The monitor's part, which keeps the catalog's zone current.
-#[derive(Default)]
-pub struct ZoneWatch {
-    was_overridden: bool,
-}
-
-impl ZoneWatch {
-    pub async fn check(&mut self, connection: &mut Connection, session: &SessionState) -> Result<()> {
-        let mut settings: Settings = connection.json(SETTINGS, &[]).await?;
-        // Only a new session sees the server's zone again.
-        if self.was_overridden && !settings.is_overridden() {
-            *connection = session.acquired.primary.connect().await?;
-            settings = connection.json(SETTINGS, &[]).await?;
-        }
-        self.was_overridden = settings.is_overridden();
-        announce(settings.other_than_utc(connection).await?, connection, session).await
-    }
+/// Brings the catalog's zone up to date. Returns a new connection if this one can no longer tell the zone.
+pub async fn check(connection: &mut Connection, session: &SessionState) -> Result<Option<Connection>> {
+    let settings: Settings = connection.json(SETTINGS, &[]).await?;
+    // Only a new session sees the server's zone again.
+    let (zone, replacement) = if !settings.is_overridden() && connection.json(BEGAN_OVERRIDDEN, &[]).await? {
+        let mut new = session.acquired.primary.connect().await?;
+        (find(&mut new).await?, Some(new))
+    } else {
+        (settings.other_than_utc(connection).await?, None)
+    };
+    announce(zone, connection, session).await?;
+    Ok(replacement)
 }
 
 /// Puts the zone in the log before the first table, so that not even the first query is planned without it.
@@ -88,7 +88,7 @@ pub async fn announce_before_join(session: &SessionState) -> Result<()> {
     }
     let work = async {
         let mut connection = session.pool.lease(Priority::FirstSync).await?;
-        announce(find(&mut connection).await?, &mut connection, session).await
+        check(&mut connection, session).await.map(drop)
     };
     session.during(answered(work)).await
 }

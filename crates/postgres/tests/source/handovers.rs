@@ -1,8 +1,9 @@
 //! What a leader must leave to the next, and what the next must do first.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use futures::StreamExt;
 use sv_model::Catalog;
-use sv_ports::{Kinship, Source, SourceServer};
+use sv_ports::{CatalogEvent, Kinship, Source, SourceEvent, SourceServer};
 use sv_postgres::PostgresSource;
 use sv_testbed::{Postgres, PostgresOptions, free_port};
 
@@ -214,4 +215,70 @@ async fn the_promotion_of_a_standby_that_takes_no_new_connection_is_noticed() ->
         Ok(())
     };
     sv_testbed::eventually("the end of the old primary's session", crate::follower::LIMIT, has_ended).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_end_of_a_base_backup_costs_new_streams_no_connections() -> Result<()> {
+    // The standby streams under this name, as a backup does.
+    let postgres =
+        Postgres::start_with(PostgresOptions::default().set("cluster_name", "pg_basebackup")).await?;
+    let backup = postgres.standby(free_port()?, &[]).await?;
+    let streams = "EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'pg_basebackup')";
+    until(&postgres, &format!("SELECT {streams}")).await?;
+    let source = PostgresSource::new(source_config(postgres.url()))?;
+    let follower = Follower::take(&source, Catalog::default()).await?;
+    let is_surveyed = async || {
+        anyhow::ensure!(source.health().head.is_some());
+        Ok(())
+    };
+    sv_testbed::eventually("a survey of the standbys", crate::follower::LIMIT, is_surveyed).await?;
+    drop(backup);
+    until(&postgres, &format!("SELECT NOT {streams}")).await?;
+    let (client, count) = (postgres.connect().await?, "SELECT sum(sessions)::int8 FROM pg_stat_database");
+    let before: i64 = client.query_one(count, &[]).await?.get(0);
+    for _ in 0..40 {
+        follower.opened.session.visible_head().await?;
+    }
+    let opened = client.query_one(count, &[]).await?.get::<_, i64>(0) - before;
+    assert!(opened < 20, "{opened} connections");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_connection_that_began_under_a_former_zone_is_not_believed() -> Result<()> {
+    /// Reads up to the next announcement of a zone or a table.
+    async fn next_zone(follower: &mut Follower) -> Result<Option<String>> {
+        loop {
+            for event in follower.opened.events.next().await.context("the stream has ended")?? {
+                match event {
+                    SourceEvent::CatalogEvent(CatalogEvent::ZoneChanged(zone)) => return Ok(zone),
+                    SourceEvent::CatalogEvent(CatalogEvent::Joined(_)) => return Ok(None),
+                    _ => {}
+                }
+            }
+        }
+    }
+    let run = async |is_taken_over: bool| {
+        let postgres = Postgres::start_with(PostgresOptions::default().set("timezone", "JST-9")).await?;
+        postgres
+            .execute("CREATE TABLE t (id int PRIMARY KEY); ALTER DATABASE postgres SET timezone = 'UTC'")
+            .await?;
+        let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+        follower.opened.session.head().await?;
+        let standby = PostgresSource::new(source_config(postgres.url()))?;
+        assert!(standby.open(false).await.is_err());
+        let reset = "ALTER DATABASE postgres RESET timezone";
+        if is_taken_over {
+            follower.stop(&postgres).await?;
+            postgres.execute(reset).await?;
+            follower = Follower::take(&standby, Catalog::default()).await?;
+        } else {
+            postgres.execute(reset).await?;
+            follower.opened.session.join(crate::follower::name("t")).await?;
+        }
+        tokio::time::timeout(crate::follower::LIMIT, next_zone(&mut follower)).await?
+    };
+    let zones = <[_; 2]>::from(tokio::join!(run(true), run(false)));
+    assert!(zones.iter().all(|zone| matches!(zone, Ok(Some(zone)) if zone == "JST-9")), "{zones:?}");
+    Ok(())
 }
