@@ -232,8 +232,10 @@ async fn keys(
     table: &Table,
     condition: &str,
 ) -> Result<Result<Keys, String>> {
+    // They are found in the session's zone, and then printed in UTC.
     let select = format!(
-        "SELECT to_json(ARRAY(SELECT ROW({})::text FROM {} WHERE {condition}))",
+        "WITH found AS MATERIALIZED (SELECT ARRAY(SELECT ROW({}) FROM {} WHERE {condition}) AS keys)
+        SELECT CASE WHEN set_config('TimeZone', 'UTC', true) <> '' THEN to_json(keys::text[]) END FROM found",
         key(table),
         table.name
     );

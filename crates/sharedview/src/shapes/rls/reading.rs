@@ -114,7 +114,11 @@ impl Reading {
         let create = format!(
             "CREATE FUNCTION pg_temp.{FUNCTION}({parameters}) RETURNS pg_catalog.void BEGIN ATOMIC {select}; END"
         );
-        let reset = settings.iter().map(|(name, _)| format!("SET LOCAL {name} = DEFAULT"));
+        let reset = settings.iter().map(|(name, _)| match *name {
+            // Its default is the database's zone, and not the session's.
+            "TimeZone" => "SET LOCAL TimeZone = 'UTC'".into(),
+            _ => format!("SET LOCAL {name} = DEFAULT"),
+        });
         let commands = Vec::from_iter(set.chain([create]).chain(reset));
         let (body, tree): (String, Tree) = database.json_after(&commands, PRINTED, &[FUNCTION]).await?;
         let body = parse(&body)?.into_iter().skip("BEGIN ATOMIC".split(' ').count());

@@ -302,3 +302,25 @@ async fn the_check_against_policies_notices_columns_limits_refusals_and_zones() 
         );
     }
 }
+
+#[tokio::test]
+async fn outside_utc_the_check_matches_keys_that_have_a_time() {
+    let postgres = database("ALTER DATABASE postgres SET timezone = 'JST-9'", &[("events", "id < 5")]).await;
+    let key = "ALTER TABLE events ADD made timestamptz DEFAULT now(), DROP CONSTRAINT events_pkey, ADD PRIMARY KEY (id, made)";
+    postgres.execute(key).await.unwrap();
+    let claims = format!("--claims={}", users()[0]);
+    for (filter, is_same) in [("id < 5", true), ("id < 6", false)] {
+        let shapes = format!("shapes.a = {{ table = 'events', where = '{filter}', public = true }}");
+        let (succeeded, said) = with_file(&postgres, &shapes, &["shapes", "check", "--against-rls", &claims]);
+        assert_eq!(succeeded, is_same, "{said}");
+    }
+}
+
+#[tokio::test]
+async fn outside_utc_a_function_whose_time_has_an_offset_is_imported() {
+    let function =
+        "ALTER DATABASE postgres SET timezone = 'JST-9'; CREATE FUNCTION launch() RETURNS timestamptz
+        LANGUAGE sql STABLE AS $$ SELECT timestamptz '2020-01-02 09:00+00' $$";
+    let policies = [("early", "at < launch()")];
+    assert_eq!(assert_exact(&database(function, &policies).await, &policies).await, [""; 0]);
+}
