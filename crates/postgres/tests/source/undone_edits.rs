@@ -80,3 +80,15 @@ async fn an_output_function_that_is_put_back_is_noticed(options: PostgresOptions
     assert!(is_end_of_history(&reason) && follower.changes.is_empty(), "{reason}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "its clients refetch")]
+async fn known_issue_a_mark_for_cluster_that_is_taken_back_costs_no_refetch() {
+    let (postgres, mut follower) =
+        start(PostgresOptions::default(), "CREATE TABLE t (id int PRIMARY KEY)").await.unwrap();
+    follower.join("t").await.unwrap();
+    postgres.execute("CREATE INDEX ON t (id)").await.unwrap();
+    follower.news().await.unwrap();
+    postgres.execute("CLUSTER t USING t_pkey; ALTER TABLE t SET WITHOUT CLUSTER").await.unwrap();
+    assert_eq!(follower.news().await.unwrap(), [""; 0], "its clients refetch");
+}

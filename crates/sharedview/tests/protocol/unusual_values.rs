@@ -180,3 +180,20 @@ async fn a_list_that_an_array_of_a_domain_would_round_or_trim_is_refused() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the groups refetch")]
+async fn known_issue_a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch() {
+    let sql =
+        "CREATE TYPE severity AS ENUM ('high'); CREATE TABLE alerts (id int PRIMARY KEY, severity severity)";
+    let (world, query) = (World::new(sql, &[]).await, "table=alerts&group_by=severity");
+    let first = world.shape(&format!("{query}&offset=-1")).await;
+    world.sql("ALTER TYPE severity ADD VALUE 'low'").await;
+    world.sql("INSERT INTO alerts VALUES (1, 'low')").await;
+    let answered = async || {
+        let page = world.poll(query, &first).await;
+        ensure!(page.status != 503, "{page:?}");
+        Ok(page.status)
+    };
+    assert_ne!(eventually("an answer", PATIENCE, answered).await.unwrap(), 409, "the groups refetch");
+}
