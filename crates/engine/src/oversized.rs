@@ -1,6 +1,6 @@
 //! Remembers the groups of related rows that were too large to share, so that each follower does not load them to find out.
 //!
-//! It may be out of date. That only makes a follower [private](crate::related), which changes no answer.
+//! It may be out of date. That only makes a follower private, which changes no answer.
 
 use sv_model::Key;
 
