@@ -21,6 +21,8 @@ use crate::format::{Envelope, Payload, Pointer, Record, Summary, Tip, piece_byte
 use crate::{Freshness, Records, replay};
 
 const RETRY: Duration = Duration::from_millis(100);
+/// While it [waits for a reader](crate::pace), the appender looks this often at how far that has come.
+const PACE_CHECK: Duration = Duration::from_millis(10);
 /// While the appender has nothing to save, it checks this often that the saved log is still there.
 const IDLE_CHECK: Duration = Duration::from_secs(1);
 /// An append compares only a sequence number, which a log that has been emptied and refilled can reach again. So after
@@ -213,6 +215,11 @@ impl Appender {
             return Ok(AppendOutcome::Idle);
         };
 
+        let max_bytes = self.shared.config.max_bytes;
+        if self.shared.pace.lock().must_wait(max_bytes) {
+            (self.end, self.next_append) = (Some(end), Instant::now() + PACE_CHECK);
+            return Ok(AppendOutcome::Early);
+        }
         if Instant::now() < self.next_append && backlog.lock().unsaved_bytes() < limit_bytes {
             self.end = Some(end);
             return Ok(AppendOutcome::Early);
@@ -225,7 +232,9 @@ impl Appender {
         let tip = envelopes.iter().fold(tip, |tip, envelope| tip.merge(envelope.tip));
         let summary = Summary { tip, catalog, clock, ..end.summary.clone() }
             .with_addresses(&self.shared.addresses.lock());
+        let record_bytes = bytes + format::encode(&summary).len() as u64;
         end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
+        self.shared.pace.lock().note_saved(tip.epoch, tip.to, record_bytes, max_bytes);
         *self.confirmed.lock() = started;
         histogram!("sharedview_log_append_seconds").record(started.elapsed());
         (self.end, self.own_tip) = (Some(end), Some(tip));

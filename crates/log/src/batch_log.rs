@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use sv_model::{Batch, Checkpoint, DecodeError, Epoch, Mark, Position};
 use sv_ports::{
     Anchor, Conflict, Log, LogEnd, LogError, LogEvent, LogWriter, Outage, Publisher, ResumePoint, SavedLog,
@@ -28,6 +28,7 @@ use crate::format::{Assembler, Broadcast, Envelope, Summary, Tip, seal, unseal};
 use crate::heard::{Arrival, RecentBroadcasts};
 use crate::holes::Hole;
 use crate::last_end::{self, LastEnd, ReadCatalog};
+use crate::pace::{Pace, PacedLog};
 use crate::publisher::BatchPublisher;
 use crate::vetting::SavedHistory;
 use crate::{Freshness, Network, Records, replay};
@@ -76,6 +77,7 @@ pub struct LogContext {
     pub saved_history: Mutex<Option<SavedHistory>>,
     pub hole: Mutex<Option<Hole>>,
     pub last_end: Mutex<Option<LastEnd>>,
+    pub pace: Mutex<Pace>,
     /// When the network last delivered anything. It also delivers what this process sends.
     pub last_message: Arc<Mutex<Instant>>,
     /// The latest failure to read or save the log. It is renewed for as long as the attempts go on failing.
@@ -113,6 +115,7 @@ impl LogContext {
             saved_history: Mutex::default(),
             hole: Mutex::default(),
             last_end: Mutex::default(),
+            pace: Mutex::default(),
             last_message,
             outage: Mutex::default(),
             keepalives,
@@ -159,6 +162,15 @@ impl BatchLog {
             BatchLog::new(Arc::new(records), None, Config { save_interval: Duration::ZERO, ..config });
         chain.keep_bookmark(directory.as_ref())?;
         Ok(chain)
+    }
+
+    /// The log for the one reader that saving waits for, so that it never misses more than the log keeps.
+    pub fn paced(self: &Arc<Self>) -> Arc<dyn Log> {
+        Arc::new(PacedLog(self.clone()))
+    }
+
+    pub(crate) fn pace(&self) -> MutexGuard<'_, Pace> {
+        self.0.pace.lock()
     }
 
     /// The failure that has lately kept this process from reading or saving the log, if there is one.

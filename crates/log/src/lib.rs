@@ -27,6 +27,7 @@ mod heard;
 mod holes;
 mod last_end;
 mod overrun;
+mod pace;
 mod publisher;
 mod repairer;
 mod repairs;

@@ -30,7 +30,7 @@ impl Roles {
         let log = log.context("cannot open the log in --data-dir")?;
         let ingester = start_ingest(arguments, log.clone(), None)?;
         let shards = Some(ShardSet::ALL);
-        let store = start_store(arguments, shards, log.clone(), ingester.clone(), Arc::new(NoPeers)).await?;
+        let store = start_store(arguments, shards, log.paced(), ingester.clone(), Arc::new(NoPeers)).await?;
         let serve = Serve::start(serve_config(arguments)?, log.clone(), store.clone(), ingester.clone());
         let roles = Roles {
             serve: Some((serve, ingester.clone())),

@@ -167,3 +167,33 @@ async fn a_reader_that_stalls_for_a_moment_among_wide_values_does_not_wait_for_t
     (0..120).for_each(|_| writer.publish(5));
     assert!(reader.reach(writer.position).now_or_never().is_some(), "the reader turned to the saved log");
 }
+
+/// Publishes three times as much as the log keeps, past a reader that sets its pace.
+async fn outrun(log: &Arc<BatchLog>) -> (Writer, Reader) {
+    let mut writer = Writer::take_over(&**log).await.unwrap();
+    let reader = Reader::new(&*log.paced(), writer.place());
+    writer.row_bytes = 20_000;
+    (0..150).for_each(|_| writer.publish(1));
+    (writer, reader)
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_dropped_that_the_pacing_reader_has_yet_to_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let log = open(directory.path()).await;
+    let (mut writer, mut reader) = outrun(&log).await;
+    for position in (1..=writer.position).step_by(10) {
+        reader.reach(position).await;
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let saved = log.tail().await.unwrap().saved.unwrap().checkpoint.position.0;
+        assert!((position..position + 25).contains(&saved), "read {position}, saved {saved}");
+    }
+    writer.saved().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pacing_reader_that_has_stopped_is_not_waited_for() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut writer, _reader) = outrun(&open(directory.path()).await).await;
+    writer.saved().await.unwrap();
+}
