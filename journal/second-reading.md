@@ -71,7 +71,7 @@ The warning comes too late for someone who starts the engine without running `do
 - A sealed stream cannot be unsealed. The log says why nothing is saved, and the cure is to delete the stream.
 - An age limit, or a limit on the number of messages, is left on the stream. It can cost refetches, but it may be someone's policy.
 - NATS credentials and the listener's certificate are read once, so rotating them takes a rolling restart.
-- A transaction that Postgres has no disk to decode is retried for ever, since a new slot is the wrong cure for a disk that can be grown.
+- A transaction that Postgres has no disk to decode is retried for ever, since a new slot is the wrong cure for a disk that can be grown. (That has [since been fixed](bugs/restart-during-a-backfill-fills-postgress-disk-for-ever.md).)
 - A response that takes longer than its token's whole lifetime is cut off each time. That takes a very large transaction, a slow client and short tokens together.
 - A role can set `sharedview.departed` in its own transaction, and so, by the code, hide from the gate a migration whose trigger it made fail. It must own the table, and can harm only that table's clients. (That has [since been fixed](bugs/roles-mislead-the-triggers.md).)
 - `pg_restore --data-only --disable-triggers` of a dump that includes the engine's schema reports a duplicate key there. `-N sharedview` avoids it.

@@ -1,10 +1,29 @@
-# Analyze in an open transaction keeps every leader out (open)
+# Analyze in an open transaction keeps every leader out
 
-Found by a model's test of the operator's tools at `e2cbe868`. Its script, [`maintenance/analyze-in-an-open-transaction-keeps-every-leader-out`](../../tests/known-issues/maintenance/analyze-in-an-open-transaction-keeps-every-leader-out.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+Found by a model's test of the operator's tools at `e2cbe868`, with the script `maintenance/analyze-in-an-open-transaction-keeps-every-leader-out`.
 
-- Harm: every client stalls, and the node is unhealthy, until the application's transaction ends.
-- Takes: a job that runs a bare `ANALYZE` inside a long transaction, and a restart of the engine. By reading, any new session of the leader will do.
-- Promise: D43, D45, B4. X54 admits that locks can delay the engine, but is marked BRIEF.
-- Cause: `begin_checks` (sql/catalog_check.sql) locks `lives` in SHARE ROW EXCLUSIVE mode, and `restart_record` (sql/incarnations.sql) in SHARE mode. Both conflict with SHARE UPDATE EXCLUSIVE. So, by reading, do the joins' SHARE locks on `settings` and `key_joins`.
-- Suggested fix: use row locks, or lock an object that ANALYZE and VACUUM skip, such as a view of no table.
-- Repeated: 2 of 2 (15, 18).
+## How it showed
+
+A job ran a bare `ANALYZE` inside a long transaction, and the engine was restarted. Every client stalled until that transaction ended.
+
+## Cause
+
+To wait for its predecessor's last calls, a new leader locked `lives` in modes that also conflict with the lock that `ANALYZE` keeps on every table.
+
+## Fix
+
+Any mode that waits for those calls has that conflict. So `await_former_leaders` takes no lock: it watches `pg_locks` until the calls that it first saw there have ended. Later ones fail their test of the slot, as before.
+
+The lock had two more uses. Leaders that begin together now take turns on the row of `judged`. And `begin_polling` no longer unsets `cleared` and puts it back, so a former leader's late call cannot restore an old value.
+
+## What is left
+
+A table's first use and an upgrade of the engine's schema still wait for such a transaction, since they alter tables that it has locked. The monitor's recheck of a table is put off too.
+
+## Cost
+
+A leader reads `pg_locks` two or three times as it begins.
+
+## Test
+
+`a_leader_begins_while_a_transaction_that_analyzed_every_table_is_open`, in [`stalls.rs`](../../crates/postgres/tests/source/stalls.rs).

@@ -165,7 +165,7 @@ prepared transactions, migrations inside the transaction and a change of ingeste
   that updates a synced table at full speed. So backfill from one session, pause between the batches, and make staging tables `UNLOGGED`.
 
 Open transactions may take 16 GiB of the ingester's disk in total, and sorting one needs about as much space again as the transaction itself. At that bound, or if the disk is full, the ingester logs "cannot keep the transactions" and reconnects with
-the streaming of open transactions switched off. Nothing is lost, and nobody refetches. But until the ingester is restarted or reconnects, each large transaction stalls every client while Postgres decodes it.
+the streaming of open transactions switched off. Nothing is lost, and nobody refetches. But each large transaction stalls every client while Postgres decodes it, until the slot is past those that were open and the ingester reconnects. If Postgres's own disk cannot hold one, [the slot is replaced](../bugs/restart-during-a-backfill-fills-postgress-disk-for-ever.md).
 
 ## Wide rows
 

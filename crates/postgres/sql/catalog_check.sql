@@ -366,19 +366,27 @@ BEGIN
   IF (@name@.use_of_notices() ->> 0)::bool THEN PERFORM lo_unlink(lo_create(0)); END IF;
 END $$;
 
--- Returns `catalog_check::Beginning`. A leader calls it before it decodes anything.
-CREATE OR REPLACE FUNCTION @name@.begin_checks() RETURNS json LANGUAGE plpgsql AS $$
+-- Returns `catalog_check::Beginning`.
+CREATE OR REPLACE FUNCTION @name@.take_over_checks() RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
   passed int8;
 BEGIN
-  PERFORM FROM @name@.judged FOR SHARE;
-  -- See `note_cleared`. The lock also keeps out a former leader's late call, which could put back a value that is unset below.
-  LOCK @name@.lives IN SHARE ROW EXCLUSIVE MODE;
+  -- Leaders that begin together take turns.
+  PERFORM FROM @name@.judged FOR UPDATE;
+  PERFORM @name@.await_former_leaders();
   -- A value beyond the WAL's end was set by restoring another server's dump.
   passed := (SELECT last_value FROM @name@.cleared WHERE is_called AND last_value <= @name@.head());
   PERFORM @name@.request_check(), @name@.write_watermark();
-  PERFORM setval('@name@.cleared', 1, false);
   RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8, 'cleared', passed, 'head', @name@.head(),
     'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted),
     'is_check_due', EXISTS (SELECT FROM @name@.judged WHERE timeline <> @name@.current_timeline()));
+END $$;
+
+-- A leader that does not keep `cleared` calls this before it decodes anything.
+CREATE OR REPLACE FUNCTION @name@.begin_checks() RETURNS json LANGUAGE plpgsql AS $$
+DECLARE
+  beginning json := @name@.take_over_checks();
+BEGIN
+  PERFORM setval('@name@.cleared', 1, false);
+  RETURN beginning;
 END $$;

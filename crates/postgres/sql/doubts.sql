@@ -27,12 +27,12 @@ BEGIN
   RETURN reading;
 END $$;
 
--- As `begin_checks`, for a leader that goes on keeping `cleared`.
+-- As `begin_checks`, for a leader that goes on keeping `cleared`. It sets no value, since the call may be a former leader's.
 CREATE OR REPLACE FUNCTION @name@.begin_polling() RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
-  beginning json := @name@.begin_checks();
+  beginning json := @name@.take_over_checks();
 BEGIN
-  PERFORM setval('@name@.cleared', (beginning ->> 'cleared')::int8);
+  IF beginning ->> 'cleared' IS NULL THEN PERFORM setval('@name@.cleared', 1, false); END IF;
   RETURN beginning;
 END $$;
 

@@ -43,10 +43,30 @@ BEGIN
   RETURN setval('@name@.vouched', @name@.head());
 END $$;
 
--- Returns `incarnations::Notes`. The lock waits for an incarnation that the previous leader was still beginning.
+-- A leader locks `lives` before it tests that it has the slot, so this waits for every call of a former one that can still
+-- succeed. It only watches: any lock that conflicts with theirs would also wait for a transaction that has run ANALYZE.
+CREATE OR REPLACE FUNCTION @name@.await_former_leaders() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  deadline timestamptz := clock_timestamp() + nullif(current_setting('lock_timeout')::interval, '0');
+  holders text[];
+BEGIN
+  LOOP
+    holders := ARRAY(SELECT virtualtransaction FROM pg_locks
+      WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation = '@name@.lives'::regclass
+        AND mode = 'RowExclusiveLock' AND granted AND pid IS DISTINCT FROM pg_backend_pid()
+        AND (holders IS NULL OR virtualtransaction = ANY (holders)));
+    EXIT WHEN holders = '{}';
+    IF clock_timestamp() > deadline THEN
+      RAISE lock_not_available USING MESSAGE = 'a former leader still has a lock on @name@.lives';
+    END IF;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+END $$;
+
+-- Returns `incarnations::Notes`. It waits for an incarnation that the previous leader was still beginning.
 CREATE OR REPLACE FUNCTION @name@.restart_record(wanted text) RETURNS json LANGUAGE plpgsql AS $$
 BEGIN
-  LOCK @name@.lives IN SHARE MODE;
+  PERFORM @name@.await_former_leaders();
   RETURN json_build_object(
     'starts', ARRAY(SELECT json_build_object('after', after, 'incarnation', life) FROM @name@.lives WHERE epoch = wanted ORDER BY after),
     'noted', (SELECT coalesce(max(noted), 0) FROM @name@.lives),

@@ -34,7 +34,7 @@ pub struct Config {
     pub polls_catalog: bool,
     /// Where large transactions wait for their commits. It must exist.
     pub spool_directory: PathBuf,
-    /// The most that they may take together. Beyond it, Postgres keeps them instead, until the next connection.
+    /// The most that they may take together. Beyond it, Postgres keeps them instead, until they have ended.
     pub spool_bytes: u64,
     /// How long streaming stays off after a streamed transaction was in doubt. The reconnect that turns it on can put the
     /// next one in doubt, so it must be rare.

@@ -73,7 +73,7 @@ pub struct PostgresSource {
     reached: Mutex<Option<(Arc<Address>, bool)>>,
     stuck: Stuck,
     /// Whether the last session ended because it could not keep the transactions in progress. The next one has
-    /// Postgres keep them, which is slower but gets past them.
+    /// Postgres keep them, which is slower, until it is past them.
     has_spool_failed: Arc<AtomicBool>,
     stage: Mutex<Stage>,
 }
@@ -325,7 +325,7 @@ impl PostgresSource {
             installation,
             money,
             detection,
-            avoids_open_transactions: wanted.streaming && !streaming || skipping,
+            avoids_open_transactions: !streaming,
         };
         if !skipping {
             return Ok((replication, None, acquired));

@@ -19,7 +19,8 @@ use crate::skipping::unprintable_change;
 const ATTEMPTS: u32 = 3;
 /// The classes of SQLSTATE that describe the server or the session, and not the log: a lost connection, a transaction
 /// that timed out, a deadlock, a lack of memory or disk, a lock or a slot that is in use, and a shutdown or a signal.
-/// A new slot would not cure these, and the old one goes on once they have passed.
+/// A new slot would not cure these, and the old one goes on once they have passed. The exception is what decoding a
+/// transaction takes, which is as much at every attempt.
 const NOT_THE_LOGS_FAULT: [&str; 6] = ["08", "25", "40", "53", "55", "57"];
 
 /// Remembers, from one session to the next, where the stream has been failing.
@@ -93,7 +94,8 @@ impl Stuck {
             Error::CannotSkip(_) | Error::TooManySkips | Error::BlocksInDoubt(_) => "",
             _ => return,
         };
-        if NOT_THE_LOGS_FAULT.iter().any(|class| streaming_error.is(class)) {
+        let is_too_large = is_spill_without_room(streaming_error) || streaming_error.is(code::OUT_OF_MEMORY);
+        if !is_too_large && NOT_THE_LOGS_FAULT.iter().any(|class| streaming_error.is(class)) {
             return;
         }
         let options = *self.options.lock();
@@ -116,6 +118,7 @@ impl Stuck {
         // The first is a change from a time when the publication did not exist, which is an error before Postgres 18.
         let is_certain = streaming_error.is(code::UNDEFINED_OBJECT)
             || streaming_error.is_unprintable()
+            || is_spill_without_room(streaming_error)
             || matches!(streaming_error, Error::TooManySkips);
         failures.count = if is_certain { ATTEMPTS } else { failures.count + 1 };
     }
@@ -144,6 +147,14 @@ impl Stuck {
         let mut failures = self.failures.lock();
         *failures = Failures { server_started_at: failures.server_started_at, ..Failures::default() };
     }
+}
+
+/// Whether Postgres's disk filled up with a transaction that it was decoding. The files stay until the slot is dropped or
+/// used again, and another attempt would fill the disk again, which the application needs. Every language's message
+/// has the word, or the file's name does.
+fn is_spill_without_room(error: &Error) -> bool {
+    error.is(code::DISK_FULL)
+        && matches!(error, Error::Server { message, .. } if message.to_lowercase().contains("xid"))
 }
 
 /// A walsender that has [cut a block short](crate::cut_blocks) does not know the files that were made meanwhile. No language
@@ -183,6 +194,25 @@ mod tests {
         for sights in [&[(1, 21), (1, 15)][..], &[(1, 9)], &[(1, 15), (1, 14)], &[(2, 15)]] {
             assert!(!lasts(sights), "{sights:?}");
         }
+    }
+
+    /// How many sessions fail at one place with this error before the slot is replaced.
+    fn attempts(code: &str, message: &str) -> Option<u32> {
+        let error = Error::Server { code: code.into(), message: message.into(), context: String::new() };
+        let stuck = Stuck::default();
+        (1..10).find(|_| {
+            stuck.observe(1, Position(10));
+            stuck.note(&error, 1, Position(20));
+            stuck.is_stuck()
+        })
+    }
+
+    #[test]
+    fn only_a_shortage_that_decoding_causes_costs_the_slot() {
+        assert_eq!(attempts(code::DISK_FULL, "could not write to data file for XID 7"), Some(1));
+        assert_eq!(attempts(code::OUT_OF_MEMORY, "out of memory"), Some(ATTEMPTS));
+        assert_eq!(attempts(code::DISK_FULL, "could not write to file \"pg_replslot/s/state.tmp\""), None);
+        assert_eq!(attempts(code::TOO_MANY_CONNECTIONS, "too many clients already"), None);
     }
 
     #[test]

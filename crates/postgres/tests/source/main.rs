@@ -72,6 +72,7 @@ mod setup;
 mod silences;
 mod slot;
 mod slow_joins;
+mod stalls;
 mod streamed;
 mod subscribers;
 mod switched_off;
