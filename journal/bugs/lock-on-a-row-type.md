@@ -20,6 +20,10 @@ The replication connection can run SQL before it starts to stream, so it can loa
 The engine can skip a transaction that Postgres cannot print, but only a failure that every leader meets may decide that, and a lock passes. A leader that skipped would write another log than one that came a second later.
 A lock of our own on the type would keep the application's migrations out. Postgres prints every published column, and a column list would make the table's updates fail.
 
+## What is reported
+
+A model's check found that health blamed a system catalog, and that `doctor` said nothing of the lock. Health now gives both causes. `doctor` names the locked relation and the process, however deep in a column's type it is, unless the engine's publication is `FOR ALL TABLES`.
+
 ## Tests
 
-`known_issue_a_lock_on_a_row_type_stops_every_table`, in [`locked_types.rs`](../../crates/postgres/tests/source/locked_types.rs), is expected to fail.
+`the_doctor_names_a_locked_row_type_of_a_synced_column` shows that. `known_issue_a_lock_on_a_row_type_stops_every_table`, in [`locked_types.rs`](../../crates/postgres/tests/source/locked_types.rs), is expected to fail.

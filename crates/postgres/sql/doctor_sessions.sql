@@ -1,5 +1,13 @@
 -- What may delay or end the engine's sessions, as `doctor::Finding`s. It must work before our schema exists.
 -- $1 is the number of connections that an ingester opens, and $2 the settings that it overrides, in lower case.
+WITH RECURSIVE published AS (
+  SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@'
+-- The types that their columns are made of. To print a composite, the walsender locks the relation that describes it.
+), parts(type, described_by) AS (
+  SELECT 0::oid, prrelid FROM published
+  UNION SELECT t.oid, typrelid FROM parts, pg_depend JOIN pg_type t ON refclassid = 'pg_type'::regclass AND t.oid = refobjid
+    WHERE classid = 'pg_class'::regclass AND objid = described_by AND objsubid > 0 OR classid = 'pg_type'::regclass AND objid = type
+), row_types AS (SELECT described_by FROM parts WHERE type <> 0)
 SELECT coalesce(json_agg(finding), '[]') FROM pg_roles me, pg_database db, LATERAL (
   SELECT CASE WHEN allowed < 4 THEN 'Error' ELSE 'Warning' END,
       format('the %s %I allows %s connections, and the engine uses up to %s', lower(kind), name, allowed, $1::int),
@@ -18,11 +26,10 @@ SELECT coalesce(json_agg(finding), '[]') FROM pg_roles me, pg_database db, LATER
     WHERE setrole IN (0, me.oid) AND setdatabase IN (0, db.oid) AND lower(split_part(entry, '=', 1)) = ANY ($2::text[])
   UNION ALL (SELECT 'Warning',
       format('%s is locked by process %s, and %s until it ends its transaction', relation::regclass, pid,
-        CASE WHEN relation < 16384 THEN 'replication may stop' ELSE 'its rows cannot be read' END),
+        CASE WHEN relation < 16384 OR relation IN (TABLE row_types) THEN 'replication may stop' ELSE 'its rows cannot be read' END),
       format('-- wait, or: SELECT pg_terminate_backend(%s);', pid)
     FROM pg_locks WHERE granted AND mode = 'AccessExclusiveLock' AND locktype = 'relation' AND database = db.oid
-      AND (relation < 16384 OR relation IN (
-        SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = '@name@'))
+      AND (relation < 16384 OR relation IN (TABLE published UNION ALL TABLE row_types))
     ORDER BY relation LIMIT 20)
 ) finding(severity, problem, fix)
 WHERE me.rolname = current_user AND db.datname = current_database()

@@ -18,7 +18,7 @@ const MAX_FAILED_TABLES: usize = 16;
 /// What the monitor found the walsender doing.
 pub enum Walsender {
     CaughtUp,
-    /// The walsender is waiting for a lock on a system catalog.
+    /// The walsender is waiting for a lock on a system catalog, or on the row type of a column.
     Blocked,
     /// The walsender has this many bytes of WAL yet to send.
     Behind(u64),
@@ -113,7 +113,7 @@ impl Symptoms {
             (Some(reason), _) => reason.into(),
             (None, Some((_, Walsender::CaughtUp))) => return None,
             (None, Some((_, Walsender::Blocked))) => {
-                "the walsender is waiting for a lock on a system catalog".into()
+                "the walsender is waiting for a lock on a system catalog or a column's row type".into()
             }
             (None, Some((_, Walsender::Behind(bytes)))) => format!(
                 "Postgres is still decoding a large transaction, or WAL from before a restart, \

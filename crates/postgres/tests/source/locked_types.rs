@@ -1,8 +1,31 @@
 //! To print a composite, the walsender locks the relation that describes it.
 
+use anyhow::Result;
+use sv_postgres::{Config, doctor};
 use sv_testbed::PostgresOptions;
 
 use crate::follower::start;
+
+on_each_version!(the_doctor_names_a_locked_row_type_of_a_synced_column);
+
+async fn the_doctor_names_a_locked_row_type_of_a_synced_column(options: PostgresOptions) -> Result<()> {
+    let schema =
+        "CREATE TABLE other (id int); CREATE TABLE street (name text); CREATE DOMAIN streets AS street[];
+        CREATE TABLE address (s streets); CREATE TABLE t (id int PRIMARY KEY, a address)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    let locker = postgres.connect().await?;
+    for (table, is_named) in [("address", true), ("street", true), ("other", false)] {
+        locker.batch_execute(&format!("BEGIN; LOCK {table}")).await?;
+        let findings = doctor(&Config::new(postgres.url())).await?;
+        let names = |problem: &str| {
+            problem.contains(&format!("{table} is locked")) && problem.contains("replication may stop")
+        };
+        assert_eq!(findings.iter().any(|finding| names(&finding.problem)), is_named, "{table}");
+        locker.batch_execute("COMMIT").await?;
+    }
+    Ok(())
+}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "lock timeout")]
