@@ -32,4 +32,4 @@ On a busy subscriber, queries with `now()` refetch after an outage of one to two
 
 ## Tests
 
-The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. Real processes under steady replicated writes also sent no late row after a kill, a pause, and a crash of Postgres during either.
+The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. Two expected failures there show what is left. Real processes under steady replicated writes also sent no late row after a kill, a pause, and a crash of Postgres during either.

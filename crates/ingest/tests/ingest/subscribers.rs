@@ -139,16 +139,39 @@ async fn the_clock_stops_before_what_was_replicated_while_nobody_kept_time() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_clock_stops_although_a_crash_of_the_source_hides_when_the_leader_left() {
+/// Replicates a row at the end of an outage, and checks that it does not go by the time at the start.
+async fn replicate_before_a_crash(publishers_time: u64) {
     let (world, leader, reader) = World::running(config()).await;
     reader.reach(use_clock(&world, &*leader).await).await;
     drop(leader);
     sleep(seconds(5)).await;
-    let late = world.database.apply(seconds(10_005), [write("", "1 late")]);
+    let late = world.database.apply(seconds(publishers_time), [write("", "1 late")]);
     world.database.set(|state| (state.broadcast_limit, state.recorder) = (state.head, None));
     let _leader = world.ingester();
-    assert!(reader.transaction(late).await.catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)));
+    let catalog = reader.transaction(late).await.catalog;
+    assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_stops_although_a_crash_of_the_source_hides_when_the_leader_left() {
+    replicate_before_a_crash(10_005).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the clock is stale")]
+async fn known_issue_a_crash_and_a_publishers_slow_clock_hide_no_lapse() {
+    replicate_before_a_crash(10_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the clock is stale")]
+async fn known_issue_a_lapse_of_under_two_seconds_is_noticed() {
+    let (world, leader, reader) = World::running(config()).await;
+    reader.reach(use_clock(&world, &*leader).await).await;
+    world.database.set(|state| state.refuses_commits = true);
+    sleep(millis(1800)).await;
+    let late = reader.transaction(world.database.apply(millis(10_001_800), [write("", "1 late")])).await;
+    assert!(late.catalog.is_some() || late.changes[0].table == Clock::TABLE, "the clock is stale");
 }
 
 #[tokio::test(start_paused = true)]
