@@ -14,7 +14,7 @@ The rule is now that **a saved write is applied once, in order, as its author, o
 
 A record's name has its time and its user. So one that cannot be read still orders later writes, and holds up only its own user. A cancellation is one more record. Format 1 is read where it lies, since a tab of the earlier build may still be adding to it.
 
-A write is done when the API has acknowledged it and the rows show it. A tab that finds a record gone takes that for the acknowledgement. If the rows then never show the write, it sends it again, because the browser may have emptied the store.
+A write is done when the API has acknowledged it and the rows show it. A tab that finds a record gone takes that for the acknowledgement. If the rows then never show the write, it sends it again, because the browser may have emptied the store. A tab that lacks an earlier write [has it refused](bugs/emptied-store-confirms-a-write-that-was-never-applied.md), and never skips its number.
 
 ## The author
 

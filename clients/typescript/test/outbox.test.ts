@@ -375,6 +375,49 @@ story("an open tab delivers its writes although the browser has emptied the stor
   await goOnline(api, [1], 30_000)
 })
 
+story(
+  "writes that the browser has emptied from the store are refused if a later one goes first",
+  async (api, world) => {
+    const page = api.open(ADA)
+    await world.run()
+    await Promise.all([page.write().confirmed, world.run()])
+    api.route = offline
+    const outcomes = [page.write(), page.write()].map(({ confirmed }) => confirmed.then(() => "confirmed", String))
+    await world.run()
+    api.browser.records.byOwner.clear()
+    await writeOffline(api, page)
+    page.tab.isFrozen = true
+    api.open(ADA)
+    await goOnline(api, [1, 4])
+    page.tab.wake()
+    await goOnline(api, [1, 4], 30_000)
+    assert.deepEqual(page.pending, [])
+    for (const outcome of outcomes) assert.match(await outcome, /^Refusal: .*lost/)
+  },
+)
+
+story("a write that a failover has undone is not covered by a later one's number", async (api, world) => {
+  const page = api.open(ADA)
+  await world.run()
+  api.cutOffStandby()
+  await Promise.all([page.write().confirmed, world.run()])
+  api.browser.records.byOwner.clear()
+  await writeOffline(api, page)
+  page.tab.isFrozen = true
+  // The model's engine lets a client follow a restore only if it has a second query.
+  api.open(ADA).tab.client.query("mine")
+  await world.run(15_000)
+  // The new tab has seen a row that says 1, and Postgres no longer has it when the request arrives.
+  api.route = (apply) => {
+    api.promoteStandby()
+    return apply()
+  }
+  await world.run(30_000)
+  page.tab.wake()
+  await goOnline(api, [2], 30_000)
+  assert.match(`${world.database.result({ name: "writers", user: "ada" })[0]!.refusals}`, /^{"1":"[^"]*lost[^"]*"}$/)
+})
+
 // Order
 
 for (const call of ["owners", "read"] as const) {
@@ -677,17 +720,4 @@ openStory("a wrong digit in a write of format 1 goes unseen", /other values/, as
   api.open(ADA)
   await world.run(15_000)
   assert.deepEqual(api.marks, [], "it was applied with other values")
-})
-
-openStory("a write that the browser has emptied from the store is skipped", /passed over/, async (api, world) => {
-  const page = await writeOffline(api, api.open(ADA))
-  api.browser.records.byOwner.clear()
-  await writeOffline(api, page)
-  page.tab.isFrozen = true
-  api.open(ADA)
-  api.route = direct
-  await world.run(15_000)
-  page.tab.wake()
-  await world.run(30_000)
-  assert.notDeepEqual([api.marks, page.pending], [[2], []], "write 1 was passed over, and counts as confirmed")
 })

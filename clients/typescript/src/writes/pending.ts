@@ -116,6 +116,7 @@ export class PendingWrites implements Writes, Overlay {
       },
       terms: (entry) => this.#terms(entry),
       isLive: () => this.#writers.areLive,
+      numberOf: (writer) => Number(this.#writers.rows().get(writer)?.number ?? 0),
       send,
       attempted: (error) =>
         this.#change(() => {

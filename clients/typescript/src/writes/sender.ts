@@ -9,6 +9,7 @@ import { backOff, sleep } from "../timing.js"
 import type { SentWrite } from "./api.js"
 import type { Outbox } from "./outbox.js"
 import type { Entry } from "./saved.js"
+import { TOO_OLD } from "./writers.js"
 
 /** In milliseconds. How long a request may take. It doubles each time that it runs out. */
 const REQUEST_TIME = 15_000
@@ -21,6 +22,7 @@ const TICK = 500
 const PASSING = [401, 404, 405, 409]
 /** Any other 4xx may be a gateway's too. Unless it has a `refusal`, it counts only after so many in a row, which take 9 s. */
 const MAX_DENIALS = 12
+const LOST = "this write was lost, and a later one has been sent"
 
 export interface SenderHost {
   /** The present user's writes that are not done. There are none while nothing may be sent. */
@@ -30,6 +32,8 @@ export interface SenderHost {
   /** How the write is to be sent now. It throws if the write must wait. */
   terms(entry: Entry): { token?: string } & Pick<SentWrite, "user" | "refusal">
   isLive(): boolean
+  /** The number in a writer's row as it was last seen, or else 0. */
+  numberOf(writer: string): number
   /** Without `api`, it goes to the app's present one. */
   send(write: SentWrite, token: string | undefined, signal: AbortSignal, api?: string): Promise<Response>
   /** Is told why each attempt failed, or that it did not. */
@@ -110,12 +114,21 @@ export class Sender {
     if (entry !== this.#next() || signal.aborted) return
     const { token, user, refusal } = this.host.terms(entry)
     const { writer, number, name } = entry
-    const after = this.outbox.entries.filter((it) => it.writer === writer && it.number < number).at(-1)?.number ?? 0
+    const after = number - 1
     const post = async (more: Partial<SentWrite>) => {
       // The address may name a workspace. A refusal changes none, and must get through although that address is gone.
       const api = more.refusal === undefined ? entry.server?.api : undefined
       const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal, api)
       return { isOk: response.ok, status: response.status, body: lenientJson(await response.text()) }
+    }
+    // A row's number confirms every write up to it that has no refusal, so none is skipped. If one that has left the store was
+    // applied, its refusal is a repeat and changes nothing. If not, a tab that still waits for it is told.
+    const known = this.outbox.entries.filter((it) => it.writer === writer && it.number < number).at(-1)?.number ?? 0
+    for (let last = Math.max(known, this.host.numberOf(writer)); last < after; last++) {
+      const filled = await post({ number: last + 1, after: last, refusal: refusal === TOO_OLD ? TOO_OLD : LOST })
+      if (!filled.isOk) throw new QueryError(describe(filled.status, filled.body), filled.status)
+      // Meanwhile the write may have been cancelled, or the user have changed.
+      if (signal.aborted || entry !== this.#next() || this.host.terms(entry).refusal !== refusal) return
     }
     const denials = (this.#denials.get(entry) ?? 0) + 1
     let answer = await post(refusal === undefined ? { args: JSON.parse(entry.args) } : { refusal })
