@@ -25,3 +25,7 @@ A channel by POST cannot renew its token, and its shapes still end when that exp
 ## Tests
 
 `a_transaction_that_is_being_read_outlasts_its_token_and_brings_no_later_one`, in [`slow_readers.rs`](../../crates/sharedview/tests/protocol/attacks/slow_readers.rs), which has the POST as an expected failure. The test that cuts off idle readers is unchanged.
+
+## Second reading
+
+A second model read the change, ran no script of its own on it, and found nothing.

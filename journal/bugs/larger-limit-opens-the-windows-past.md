@@ -21,3 +21,7 @@ Behind a proxy, a larger window downloads its first rows again.
 ## Test
 
 `nor_does_a_proxys_window_grow_into_the_past_of_a_larger_one`, in [`newcomers.rs`](../../crates/sharedview/tests/protocol/attacks/newcomers.rs).
+
+## Second reading
+
+A second model read the change, ran no script of its own on it, and found nothing.

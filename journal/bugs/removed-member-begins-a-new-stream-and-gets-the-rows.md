@@ -21,3 +21,7 @@ Each new query with a token waits for one shared reading of Postgres's position,
 ## Test
 
 `nor_does_that_of_a_member_who_has_just_been_removed`, in [`newcomers.rs`](../../crates/sharedview/tests/protocol/attacks/newcomers.rs).
+
+## Second reading
+
+A second model read the change, ran no script of its own on it, and found nothing.

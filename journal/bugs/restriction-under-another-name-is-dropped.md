@@ -23,3 +23,7 @@ An application must rename a parameter of its own that is called `filter`, `fiel
 ## Tests
 
 `a_restriction_under_another_name_is_refused_unless_the_real_one_is_there_too`, in [`slips.rs`](../../crates/sharedview/tests/protocol/attacks/slips.rs), and six more names in [`flag_values.rs`](../../crates/sharedview/tests/protocol/flag_values.rs).
+
+## Second reading
+
+It found that [`project_id` was refused too](own-parameter-is-taken-for-a-synonym.md), which is fixed.

@@ -38,3 +38,7 @@ Such handles are 20 characters longer, and change with each token. Those of `e2c
 ## Tests
 
 [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs) has them, and the proxy's case as an expected failure.
+
+## Second reading
+
+Our client with saved rows, and Electric's by long poll, events and subsets, ended with the right rows under 4 s tokens, with and without `iat`. Each refetched once after a busy lapse, and not after a quiet one. The reading found [a needless refetch of subsets](returning-users-first-subset-refetches.md), which is fixed, and [a first sync that does not end](slow-first-sync-lapses-for-ever.md), which is open.

@@ -21,3 +21,7 @@ A user who is part of the way through can stretch the bound by one age for each 
 ## Test
 
 `a_first_sync_may_outlast_that_age_for_as_long_as_it_gets_further`, in [`tokens.rs`](../../crates/sharedview/tests/protocol/attacks/tokens.rs).
+
+## Second reading
+
+It found no fault in this fix, but [a lapse between tokens](slow-first-sync-lapses-for-ever.md) can also restart a slow first sync.

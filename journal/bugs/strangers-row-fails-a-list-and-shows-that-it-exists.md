@@ -28,3 +28,7 @@ An operator no longer hears of such a row through a 400, and nothing logs it.
 ## Tests
 
 [`hidden_rows.rs`](../../crates/sharedview/tests/protocol/attacks/hidden_rows.rs) has them, and the first of those cases as an expected failure.
+
+## Second reading
+
+Six filters with a failing cast, two of them also as windows and counts, were followed through moves and updates. No row was hidden that Postgres returned, and streams agreed with first syncs.

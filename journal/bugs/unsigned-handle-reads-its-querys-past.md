@@ -21,3 +21,7 @@ A proxy's client that still has a handle of `2b732361` refetches once.
 ## Tests
 
 The [upgrade tests](../../crates/sharedview/tests/end_to_end/cluster/upgrade.rs) now start from `e2cbe868`, and `signed_handles_stay_good_and_unsigned_ones_open_nothing_private` replaces the two that were about unsigned handles. An installation that began with `e2cbe868` never had the leak, so that test guards the rule and does not reproduce the bug. `no_feed_subset_or_channel_goes_back_before_its_stream_began`, in [`newcomers.rs`](../../crates/sharedview/tests/protocol/attacks/newcomers.rs), tries a stripped handle on every path.
+
+## Second reading
+
+A second model read the change, and found no fault. No test now upgrades a node from `2b732361`, or checks that it then notices row-level security.

@@ -2,6 +2,9 @@
 //!
 //! The second kind must be ignored. But to ignore `wher=` would send the whole table.
 
+/// This prefix is what remains of an `&` that was escaped for HTML.
+const ESCAPED: &str = "amp;";
+
 /// What other APIs call our restrictions.
 const SYNONYMS: [(&str, &[&str]); 3] = [
     (
@@ -36,9 +39,11 @@ const SYNONYMS: [(&str, &[&str]); 3] = [
     ("limit", &["top", "take", "max_rows", "row_limit", "max_results"]),
 ];
 
-/// The restriction for which `name` is another word.
+/// The restriction for which `name` is another word, or its plural. No slip counts, since `project_id` is near `projection`.
 pub fn synonym(name: &str) -> Option<&'static str> {
-    SYNONYMS.iter().find(|(_, others)| meant(name, others).is_some()).map(|(ours, _)| *ours)
+    let given = letters(name.trim_start_matches(ESCAPED));
+    let is_given = |other: &&str| matches!(given.strip_prefix(&letters(other)), Some("" | "s"));
+    SYNONYMS.iter().find(|(_, others)| others.iter().any(is_given)).map(|(ours, _)| *ours)
 }
 
 /// Returns the one of `ours` that `name` was probably meant to be. `name` is not itself among them.
@@ -46,8 +51,7 @@ pub fn synonym(name: &str) -> Option<&'static str> {
 /// Case and punctuation do not count, and nor does an index such as `[0]`. Beyond that, a longer name may have more
 /// slips: `limt` is a mistake, but `like` and `blog` are other words than `live` and `log`.
 pub fn meant(name: &str, ours: &[&'static str]) -> Option<&'static str> {
-    // This prefix is what remains of an `&` that was escaped for HTML.
-    nearest(name.trim_start_matches("amp;"), ours.iter().copied())
+    nearest(name.trim_start_matches(ESCAPED), ours.iter().copied())
 }
 
 /// The name that differs least from this one, if a slip would explain the difference.

@@ -199,12 +199,11 @@ impl SubsetAnswer<'_> {
     /// A start that is some seconds back, but not before the expired handle shows that its client had this shape. That
     /// handle was issued before any of this stream's subsets was read, so its start is early enough.
     async fn rewound(&self, subscription: &Subscription, handle: Handle) -> Result<Position, Refusal> {
-        let Some(holder) = &self.continuation.holder else {
+        if self.continuation.holder.is_none() {
             return subscription.await_position_ago(self.shapes.rewind()).await;
-        };
+        }
         let head = subscription.head();
-        let is_unbroken = |seal: &Seal| holder.lapse(Handle { seal: Some(*seal), ..handle }).is_none();
-        Ok(match self.expired_seal(handle).filter(is_unbroken) {
+        Ok(match self.expired_seal(handle) {
             Some(seal) => {
                 subscription.await_position_ago(self.shapes.rewind()).await?.max(seal.start.min(head))
             }
@@ -212,10 +211,11 @@ impl SubsetAnswer<'_> {
         })
     }
 
-    /// The seal of the client's expired handle, if it is good for this one too.
+    /// The seal of the client's expired handle, if it is good for this one too and there has been no lapse since.
     fn expired_seal(&self, handle: Handle) -> Option<Seal> {
-        let seal = self.request.expired?.seal;
-        self.continuation.holder?.start(Handle { seal, ..handle }).ok().and(seal)
+        let (holder, handle) =
+            (self.continuation.holder?, Handle { seal: self.request.expired?.seal, ..handle });
+        handle.seal.filter(|_| holder.start(handle).is_ok() && holder.lapse(handle).is_none())
     }
 
     /// An offer that comes late replaces the client's handle, and leaves it the earlier start of another offer. That

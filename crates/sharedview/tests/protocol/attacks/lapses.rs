@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::{KEY, SECRET, bearer, signed, world_with};
 use crate::channel::{Channel, Transport, entry};
+use crate::client::Page;
 use crate::{World, ids};
 
 const SHAPES: &str = "
@@ -118,6 +119,47 @@ async fn tokens_that_follow_each_other_leave_no_lapse() {
         let place = format!("handle={handle}&offset={}&live=true", first.header("electric-offset"));
         assert!(bearer(&world, token).get(&format!("{path}{place}")).await.text().contains("complaint"));
     }
+}
+
+/// Electric's client names the offer that its last stream had as its expired handle, however long ago that was.
+#[tokio::test]
+async fn a_new_stream_of_subsets_inherits_no_lapse() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY]).await;
+    let path = "/v1/shapes/docs?log=changes_only";
+    let subset = format!("{path}&subset__where=true&offset=now");
+    bearer(&world, &token(get_current_timestamp(), 3600)).get(&subset).await;
+    let former = bearer(&world, &token(get_current_timestamp(), LIFETIME)).get(&subset).await;
+    complain_after_expiry(&world, get_current_timestamp()).await;
+
+    let returned = bearer(&world, &signed(KEY.as_bytes(), json!({ "org": "acme" })));
+    let answer = async |to: &Page, expired: &Page| {
+        let [handle, expired] = [to, expired].map(|page| page.header("electric-handle"));
+        returned.get(&format!("{subset}&handle={handle}&expired_handle={expired}")).await
+    };
+    let offer = returned.get(&format!("{subset}&expired_handle={}", former.header("electric-handle"))).await;
+    let rows = answer(&answer(&offer, &former).await, &offer).await;
+    let next = returned.get(&format!("{path}&{}", rows.place())).await;
+    assert!(next.status == 200 && !next.text().contains("complaint"), "{next:?}");
+}
+
+/// The client asks for a token only when it has read a page. Each new attempt would end in the same way.
+#[tokio::test]
+#[should_panic(expected = "a first sync began again because a page outlasted its token")]
+async fn known_issue_a_slow_page_of_busy_rows_counts_as_a_lapse() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--page-bytes", "64KiB"]).await;
+    world.sql("INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(10, 200) n").await;
+    let get = async |place: &str, lifetime| {
+        let member = bearer(&world, &token(get_current_timestamp(), lifetime));
+        member.get(&format!("/v1/shapes/docs?{place}")).await
+    };
+    get("offset=-1", 3600).await;
+    let first = get("offset=-1", LIFETIME).await;
+    assert!(first.status == 200 && !first.text().contains("up-to-date"));
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    assert!(
+        get(&first.place(), 3600).await.status != 409,
+        "a first sync began again because a page outlasted its token"
+    );
 }
 
 /// A proxy's refusals never reach the engine, so to it the client has only been offline.

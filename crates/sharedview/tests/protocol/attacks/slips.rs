@@ -71,6 +71,14 @@ async fn a_restriction_under_another_name_is_refused_unless_the_real_one_is_ther
     }
 }
 
+#[tokio::test]
+async fn a_parameter_that_only_resembles_such_a_name_is_ignored() {
+    let world = World::new(TASKS, &[]).await;
+    for own in ["project_id", "projectIds", "production", "attribute_id"] {
+        assert_eq!(world.shape(&format!("table=tasks&offset=-1&{own}=7")).await.status, 200, "{own}");
+    }
+}
+
 const WITH_AND_WITHOUT_CLAIMS: &str = r#"
     shapes.all = { table = "tasks" }
     shapes.titled = { table = "tasks", where = "title = $1", params = [{ request = "title" }] }
