@@ -378,6 +378,7 @@ impl Followers {
         (self.pinned, self.common.candidates, self.common.last_events) = Default::default();
         self.common.parties.tick();
         self.common.sorted.tick(&shared.views);
+        self.leave_room_for_orders(shared);
         self.leftovers.retain(|_, (tick, _)| shared.tick < *tick + shared.tuning.sweep.ticks());
         for id in Vec::from_iter(self.busy.iter().copied()) {
             let Entry { follower, opened_further, .. } = &*self.entries[&id];
@@ -392,6 +393,17 @@ impl Followers {
                 if !views.is_empty() && !shared.is_history_full() {
                     worker.requests.push(Request::Hold(views, Hold { position, tick: shared.tick }));
                 }
+            }
+        }
+    }
+
+    /// A private follower can drop only its own orders, so those of idle ones must not fill the meter.
+    fn leave_room_for_orders(&mut self, Shared { views, .. }: &Shared) {
+        let meter = &views.private_orders;
+        self.leftovers.values_mut().for_each(|(_, private)| private.sorted.leave_room(meter, views));
+        for id in self.private.values().flatten().take_while(|_| orders::is_nearly_full(meter, views)) {
+            if let Some(private) = self.entries.get_mut(id).and_then(|it| it.follower.private.as_mut()) {
+                private.sorted.leave_room(meter, views);
             }
         }
     }

@@ -68,6 +68,10 @@ fn account<'a>(Lookup { views, visible, .. }: &Lookup<'a>) -> (&'a Meter, usize)
     (if visible.is_some() { &views.private_orders } else { &views.orders }, views.tuning.limits.order_bytes())
 }
 
+pub fn is_nearly_full(meter: &Meter, views: &Views) -> bool {
+    meter.bytes() > views.tuning.limits.order_bytes() / 4 * 3
+}
+
 /// The position through which a lookup's groups have all their changes.
 fn frontier(lookup: &Lookup<'_>) -> Position {
     if lookup.visible.is_some() { lookup.position } else { lookup.views.frontier() }
@@ -184,7 +188,12 @@ impl SortedGroups {
     pub fn tick(&mut self, views: &Views) {
         let is_abandoned = |it: &Sorted| !it.pending.is_empty() && Arc::strong_count(&it.pin) == 1;
         self.all.retain(|(view, _), it| views.get(*view).is_some() && !is_abandoned(it));
-        if views.orders.bytes() > views.tuning.limits.order_bytes() / 4 * 3 {
+        self.leave_room(&views.orders, views);
+    }
+
+    /// Drops some orders if the meter that counts them is nearly full.
+    pub fn leave_room(&mut self, meter: &Meter, views: &Views) {
+        if is_nearly_full(meter, views) {
             self.drop_older_half();
         }
         self.all.shrink_to(2 * self.all.len());

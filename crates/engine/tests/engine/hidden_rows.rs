@@ -249,3 +249,17 @@ fn a_live_query_may_take_longer_than_a_lease_to_pass_its_hidden_rows() {
     assert_eq!(answer(node), Ok(1 + written as usize));
     assert_eq!(node.engine.position_of(subscription), Some(node.database.position));
 }
+
+#[test]
+fn the_orders_of_idle_private_followers_make_room_for_a_new_one() {
+    let node = &mut team_within(SMALL);
+    commit(node, comments(2000..4000, 200, |_| 0));
+    commit(node, (200..220).map(|task| row(COMMENTS, 5000 + task, [task, 100])));
+    for user in 0..50 {
+        let comments = format!("likes > {user} ORDER BY id LIMIT 1");
+        let subscription = open_with(node, shape("tasks", "id >= 200 AND id < 220"), &comments);
+        assert_eq!(answer(node), Ok(40), "user {user}");
+        assert_eq!(node.engine.position_of(subscription), Some(node.database.position), "user {user}");
+        node.step(Input::Tick);
+    }
+}
