@@ -25,3 +25,7 @@ Routing still cannot pause, and the bound is for each read. The script passed on
 ## Test
 
 `a_large_project_is_not_routed_in_one_step_for_each_of_many_commits` in the engine's `mass_moves.rs`.
+
+## Second reading
+
+The script failed again for a second model, with a debug build on overloaded cores: the bystander waited 6 s. A profile shows finding, routing and deciding rows in turn throughout, and no one long step. So a pause in `MovedRows::route` is unlikely to be enough. The node may be holding the log for the moves (`crates/serve/src/intake.rs`), but that was not checked.

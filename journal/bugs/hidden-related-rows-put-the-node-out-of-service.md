@@ -30,3 +30,7 @@ Thirty users pass 1.25 million rows twice each, and in turns, so all finish late
 ## Tests
 
 `groups_that_are_too_large_to_share_are_not_loaded_again_for_each_user` and `a_live_query_may_take_longer_than_a_lease_to_pass_its_hidden_rows` in the engine's `hidden_rows.rs`, and `crates/engine/tests/memory.rs`.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

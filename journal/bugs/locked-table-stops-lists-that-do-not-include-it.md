@@ -21,3 +21,7 @@ A step that lacks groups of several tables makes a read for each, side by side.
 ## Test
 
 `a_locked_table_of_related_rows_holds_up_only_the_lists_that_include_it` in the engine's `bystanders.rs`.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

@@ -17,3 +17,7 @@ It uses [the index of lifetimes](resume-over-a-renewed-permission-freezes-the-no
 ## Tests
 
 `a_position_finds_its_own_version_among_few_others` in `views/supports.rs` counts the versions that are visited. `a_related_row_is_updated` in `busy_rows.rs` counts a resume's work. That one passed before the fix too, since the visits were not counted then.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

@@ -21,3 +21,7 @@ Runs of costly expressions are shorter, so their clients give way more often.
 ## Test
 
 `a_client_with_costly_expressions_gives_way_by_their_steps_in_long_transactions_and_in_short_ones` in `crates/http/src/stream/runs.rs`.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

@@ -26,3 +26,7 @@ Each plan still reads a whole bucket where it needs a second's rows, and no user
 ## Test
 
 `the_reads_of_many_time_filters_are_bounded_for_the_node_and_do_not_pile_up_with_the_ticks` in the engine's `ticks.rs`.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

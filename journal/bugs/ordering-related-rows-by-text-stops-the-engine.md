@@ -26,3 +26,7 @@ Three parts of a step still cannot pause: listing a group's rows for a new order
 ## Test
 
 `related_rows_are_sorted_in_turns_in_one_large_group_or_in_many_small_ones` in the engine's `long_texts.rs`.
+
+## Second reading
+
+A second model found no wrong answer. By its reading, a follower that pauses to sort and then copies its party's steps takes a turn for each, until it has caught up.

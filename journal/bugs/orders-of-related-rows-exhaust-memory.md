@@ -25,3 +25,7 @@ A group is sorted again if its order was dropped, or has run out of places.
 ## Test
 
 `crates/engine/tests/memory.rs` compares the engine's counts with what it has allocated, under five kinds of churn. Before the fix, 32 MB were allocated where 2 MB were counted.
+
+## Second reading
+
+A second model found that [idle private followers kept their orders](idle-private-orders-refuse-new-queries.md). It compared 3,505 states of large sorted groups with Postgres, under churn and reconnects, and none was wrong.

@@ -25,3 +25,7 @@ A lifetime runs from a kind's first appearance to its last. So a column that kee
 ## Tests
 
 `busy_rows.rs` in the engine's tests compares the work of two resumes. Four times the updates took 16 times the work.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

@@ -21,3 +21,7 @@ While the cache is full, a read in a new order goes to the store.
 ## Test
 
 `the_orders_and_hashes_of_a_full_cache_stay_within_its_limit` in `crates/serve/src/hot_groups/image.rs`.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.
