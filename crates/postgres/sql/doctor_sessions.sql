@@ -5,8 +5,10 @@ WITH RECURSIVE published AS (
 -- The types that their columns are made of. To print a composite, the walsender locks the relation that describes it.
 ), parts(type, described_by) AS (
   SELECT 0::oid, prrelid FROM published
-  UNION SELECT t.oid, typrelid FROM parts, pg_depend JOIN pg_type t ON refclassid = 'pg_type'::regclass AND t.oid = refobjid
-    WHERE classid = 'pg_class'::regclass AND objid = described_by AND objsubid > 0 OR classid = 'pg_type'::regclass AND objid = type
+  UNION SELECT t.oid, typrelid FROM parts, LATERAL (
+      SELECT refclassid, refobjid FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = described_by AND objsubid > 0
+      UNION SELECT refclassid, refobjid FROM pg_depend WHERE classid = 'pg_type'::regclass AND objid = type
+    ) needed JOIN pg_type t ON refclassid = 'pg_type'::regclass AND t.oid = refobjid
 ), row_types AS (SELECT described_by FROM parts WHERE type <> 0)
 SELECT coalesce(json_agg(finding), '[]') FROM pg_roles me, pg_database db, LATERAL (
   SELECT CASE WHEN allowed < 4 THEN 'Error' ELSE 'Warning' END,
