@@ -21,3 +21,7 @@ An update has a new field, which an older edge skips.
 ## Test
 
 `an_edge_leaves_a_node_that_fails_its_health_check_unless_all_do` in `crates/serve/tests/serve/edges.rs`.
+
+## Second reading
+
+Reading found no new fault. The script was not run again.

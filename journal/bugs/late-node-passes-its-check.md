@@ -12,7 +12,7 @@ A serve node counted lateness only while its engine was busy. An edge failed for
 
 ## Fix
 
-A serve node on which most subscriptions are 5 s late, whatever they wait for, now fails its check and hands its clients over, if another node is on time. A locked table is excepted, since it is the same everywhere.
+A serve node on which most subscriptions are 5 s late, whatever they wait for, now fails its check and hands its clients over, if another node has many that are on time. A locked table is excepted, since it is the same everywhere.
 
 An edge fails its check once it has been 5 s behind the log for 2 s, while one of its serve nodes passes.
 
@@ -23,3 +23,7 @@ Lateness that all serve nodes share while idle is still a warning, since failing
 ## Test
 
 `an_edge_blames_itself_only_while_a_serve_node_is_healthy` in `crates/sharedview/src/health/delay.rs`, and `neither_a_read_that_hangs_nor_a_silent_log_is_overload` in `crates/serve/tests/serve/overload.rs`. Both test the measure, and not a whole node.
+
+## Second reading
+
+An idle node [made all the busy ones fail](idle-node-fails-the-busy-ones.md), which is fixed. The rule for edges was only read.

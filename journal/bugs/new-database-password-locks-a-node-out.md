@@ -21,3 +21,7 @@ None. A node still has one peer secret, so changing it needs all nodes restarted
 ## Test
 
 `nodes_with_every_role_join_over_tls_and_one_with_another_secret_does_not` in `crates/sharedview/tests/end_to_end/cluster/peers.rs`.
+
+## Second reading
+
+Reading found no new fault. The script was not run again.

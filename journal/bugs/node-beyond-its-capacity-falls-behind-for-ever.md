@@ -29,3 +29,7 @@ We did not repeat the run with 45,000 clients.
 ## Test
 
 `a_node_with_more_than_it_can_serve_gives_some_up_and_catches_up_with_the_rest` in `crates/serve/tests/serve/overload.rs`.
+
+## Second reading
+
+It was read, and not run. If the engine is busy at a quarter of its ticks, the ceiling rises by only an eighth in 10 s, so a long overload may be followed by minutes of refusals.

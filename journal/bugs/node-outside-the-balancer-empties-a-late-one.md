@@ -21,3 +21,7 @@ Each trial still costs some clients their connections. A node outside the balanc
 ## Test
 
 `a_node_that_no_client_reaches_takes_only_a_few_shares_and_then_stops_offering` in `crates/cluster/tests/cluster/relief.rs`.
+
+## Second reading
+
+Reading found no new fault. `known_issue_a_node_outside_the_balancer_takes_few_shares_although_it_has_clients_of_its_own` in `crates/cluster/tests/cluster/relief.rs` shows the case that is left.

@@ -22,8 +22,12 @@ The first rule did nothing if all nodes were on one server and the log's leader 
 
 ## Cost
 
-With several NATS servers, each node asks JetStream for the log's state once a second. While JetStream has no leader, standbys keep changing servers, ever more rarely.
+With several NATS servers, each node asks JetStream for the log's state once a second. While JetStream has no leader, standbys keep trying the other servers, ever more rarely.
 
 ## Test
 
 `nodes_go_round_a_broken_route_of_nats_wherever_they_and_the_logs_leader_are` in `crates/cluster/tests/cluster/links.rs` tries all 729 placements of five nodes and the log's leader. `nodes_change_nats_server_when_the_route_between_theirs_breaks` uses real servers.
+
+## Second reading
+
+A standby [left the only server that was up](two-nats-servers-lost.md), which is fixed.

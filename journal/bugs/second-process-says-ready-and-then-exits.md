@@ -21,3 +21,7 @@ None.
 ## Test
 
 `a_process_with_a_mistake_in_a_flag_exits_instead_of_standing_by` in `crates/sharedview/tests/end_to_end/standby.rs`.
+
+## Second reading
+
+Reading found no new fault. The script was not run again.

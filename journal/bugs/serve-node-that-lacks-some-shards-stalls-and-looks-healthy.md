@@ -29,3 +29,7 @@ A detour's bytes cross two links, and health warns of it. Calls that are under w
 ## Test
 
 In `crates/cluster/tests/cluster`: `calls_go_through_a_third_node_for_as_long_as_their_link_is_broken` and `a_shard_is_lacking_only_if_no_holder_that_announces_itself_answers`. On real nodes: `rows_go_round_the_broken_links_on_their_way`. The fault campaign's `Awkward link` cuts one link between each pair of roles.
+
+## Second reading
+
+Pausing the node that carried a detour cost 2.9 s, and killing the next one 0.3 s, in one run.

@@ -23,3 +23,7 @@ It takes two advances, so the 12 s are missed if each transaction takes over abo
 ## Test
 
 In `crates/ingest/tests/ingest/handovers.rs`: `a_slow_leader_is_replaced_although_each_commit_takes_seconds_to_cross_its_link` and `one_large_transaction_costs_no_leader_its_place`.
+
+## Second reading
+
+Reading found no new fault. `known_issue_a_slow_leader_is_replaced_in_time_however_long_a_commit_takes_to_cross_its_link` in `crates/ingest/tests/ingest/handovers.rs` shows the case that is left.

@@ -21,3 +21,7 @@ One burst that takes over 7 s to reach the leader can now cost it its place, if 
 ## Test
 
 In `crates/ingest/tests/ingest/handovers.rs`: `a_slow_leader_is_replaced_although_writes_come_in_bursts` and `a_new_standby_leaves_a_leader_to_catch_up`.
+
+## Second reading
+
+Reading found no new fault. The script was not run again.

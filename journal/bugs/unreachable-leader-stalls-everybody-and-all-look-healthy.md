@@ -27,3 +27,7 @@ A cluster with only two nodes that take calls has nobody to ask, so its leader s
 ## Test
 
 `a_leader_that_nobody_can_call_fails_every_check_until_a_standby_replaces_it` in `crates/sharedview/tests/end_to_end/cluster/links.rs`, and `a_standby_is_preferred_only_if_most_nodes_can_call_it_and_not_the_leader` in `crates/cluster/tests/cluster/links.rs`.
+
+## Second reading
+
+Reading found no new fault. `known_issue_a_standby_is_preferred_although_only_two_nodes_take_calls` in `crates/cluster/tests/cluster/links.rs` shows the case that is left.

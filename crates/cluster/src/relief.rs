@@ -54,6 +54,17 @@ pub struct Punctuality {
     pub last_arrival: Option<Instant>,
 }
 
+impl Punctuality {
+    /// The node as judged by how long most of its clients have waited, if it has enough to go by. One that has not shows
+    /// nothing by being on time, and so offers nothing. One that is late itself is giving up clients already.
+    pub fn of_clients(self, wait: Option<Duration>) -> Punctuality {
+        match wait.filter(|_| self.lag <= LATE) {
+            Some(wait) => Punctuality { lag: wait.max(self.lag), ..self },
+            None => Punctuality { lag: Duration::ZERO, is_healthy: false, ..self },
+        }
+    }
+}
+
 /// What a node that is on time has agreed to.
 #[derive(Default)]
 struct Consents {

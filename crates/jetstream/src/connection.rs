@@ -13,6 +13,7 @@ use async_nats::{
 };
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
@@ -147,7 +148,11 @@ pub struct ConnectError(String);
 #[derive(Clone)]
 pub struct Nats {
     client: Client,
-    prefix: String,
+    options: Arc<Options>,
+    /// The servers that were named, with their credentials.
+    servers: Arc<[ServerAddr]>,
+    /// Which of the known servers the client tries next.
+    turn: Arc<AtomicUsize>,
     last_error: LastError,
 }
 
@@ -181,7 +186,7 @@ impl Nats {
             connected = for_client().await?.retry_on_initial_connect().connect(&addresses).await;
         }
         let client = connected.map_err(|error| ConnectError(format!("cannot connect to NATS: {error}")))?;
-        Ok(Nats { client, prefix: options.prefix, last_error })
+        Ok(Nats { client, options: options.into(), servers: servers.into(), turn, last_error })
     }
 
     /// Why the client cannot connect at the moment, such as a password or a certificate that is no longer accepted.
@@ -201,7 +206,8 @@ impl Nats {
             self.client.publish(inbox, Bytes::new()).await.ok()?;
             echoes.next().await
         };
-        let ask = self.client.request(format!("$JS.API.STREAM.INFO.{}_log", self.prefix), Bytes::new());
+        let ask =
+            self.client.request(format!("$JS.API.STREAM.INFO.{}_log", self.options.prefix), Bytes::new());
         let info = timeout(PROBE_TIMEOUT, ask).await;
         let info = info.ok().and_then(|reply| serde_json::from_slice::<Value>(&reply.ok()?.payload).ok());
         // A replica that has lost its leader answers too, but names none.
@@ -209,9 +215,30 @@ impl Nats {
         (is_led || matches!(timeout(PROBE_TIMEOUT / 4, echo).await, Ok(Some(_)))).then_some(is_led)
     }
 
-    /// Moves the client to the next server.
+    /// Moves the client to the next server that reaches the saved log, if there is one. It tries them on connections of
+    /// their own, since the node would hear nothing while it waited for one that is gone.
     pub async fn change_server(&self) {
-        _ = self.client.force_reconnect().await;
+        let pool = self.client.server_pool().await.unwrap_or_default();
+        let first = self.turn.load(Ordering::Relaxed);
+        let trials = (first..first + pool.len()).map(|turn| {
+            let server = &pool[turn % pool.len()].addr;
+            async move { self.is_alternative(server).await?.then_some(turn) }
+        });
+        let found = FuturesOrdered::from_iter(trials).filter_map(std::future::ready).next().await;
+        if let Some(turn) = found {
+            self.turn.store(turn, Ordering::Relaxed);
+            _ = self.client.force_reconnect().await;
+        }
+    }
+
+    /// Whether that is another server than the client's, and reaches the saved log. It is `None` if it does not answer.
+    async fn is_alternative(&self, server: &ServerAddr) -> Option<bool> {
+        let options =
+            self.options.for_client(&self.servers, Arc::default(), LastError::default()).await.ok()?;
+        let quiet = options.event_callback(|_| std::future::ready(())).max_reconnects(1);
+        let client = timeout(CONNECT_TIMEOUT, quiet.connect(server.clone())).await.ok()?.ok()?;
+        let is_other = client.server_info().server_id != self.client.server_info().server_id;
+        Some(is_other && Nats { client, ..self.clone() }.reaches_log().await?)
     }
 
     pub fn client(&self) -> Client {
@@ -220,16 +247,16 @@ impl Nats {
 
     /// The log uses the subjects under `<prefix>.log`.
     pub fn prefix(&self) -> &str {
-        &self.prefix
+        &self.options.prefix
     }
 
     pub fn member_list(&self) -> Arc<dyn Register> {
-        Arc::new(StreamRecords::new(self.client(), &self.prefix, "census", MEMBER_LIST_BYTES))
+        Arc::new(StreamRecords::new(self.client(), &self.options.prefix, "census", MEMBER_LIST_BYTES))
     }
 
     /// Opens the log. Call this once and share the result, since each call makes its own subscription.
     pub fn log(&self, config: sv_log::Config) -> Arc<BatchLog> {
-        self.open_log(Some(Arc::new(NatsNetwork::new(self.client(), &self.prefix))), config)
+        self.open_log(Some(Arc::new(NatsNetwork::new(self.client(), &self.options.prefix))), config)
     }
 
     /// The same for a process that does not follow the log, and so need not be sent its broadcasts.
@@ -238,7 +265,7 @@ impl Nats {
     }
 
     fn open_log(&self, network: Option<Arc<dyn sv_log::Network>>, config: sv_log::Config) -> Arc<BatchLog> {
-        let records = StreamRecords::new(self.client(), &self.prefix, "log", config.max_bytes);
+        let records = StreamRecords::new(self.client(), &self.options.prefix, "log", config.max_bytes);
         BatchLog::new(Arc::new(records), network, config)
     }
 }

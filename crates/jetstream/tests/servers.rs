@@ -461,3 +461,27 @@ async fn a_command_finds_the_one_server_that_is_up() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_leaves_a_server_that_answers_only_for_one_that_reaches_the_log() -> Result<()> {
+    let mut servers = sv_testbed::Nats::start(3).await?;
+    take_over(&*process(servers.url()).await?).await?.save(1).await;
+    let nats = Nats::connect(Options::new(servers.url())).await?;
+    let client = nats.client();
+    let first = client.server_info().port;
+    let has_moved = || async {
+        nats.change_server().await;
+        sleep(Duration::from_secs(2)).await;
+        ensure!(client.server_info().port != first);
+        Ok(())
+    };
+    eventually("another server", PATIENCE, has_moved).await?;
+
+    let others = Vec::from_iter((0..3).filter(|index| servers.port(*index) != client.server_info().port));
+    others.into_iter().for_each(|index| servers.kill(index));
+    let connection = client.server_info().client_id;
+    nats.change_server().await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(client.server_info().client_id, connection, "it left the only server that is up");
+    Ok(())
+}

@@ -76,9 +76,9 @@ impl Lag {
         self.exceeded_by((self.sample.len() / 4).max(FEW))
     }
 
-    /// The lag of most of the subscriptions, if they are many, whatever they are waiting for.
-    pub fn of_most(&self) -> Duration {
-        self.exceeded_by((self.sample.len() / 2).max(FEW))
+    /// The lag of most of the subscriptions, whatever they are waiting for. It is `None` if they are too few to go by.
+    pub fn of_most(&self) -> Option<Duration> {
+        self.sample.get((self.sample.len() / 2).max(FEW)).copied()
     }
 
     /// [`Lag::of_many`] if they have yet to be given what the engine has already taken in, and otherwise zero.

@@ -50,7 +50,10 @@ pub struct HealthCheck {
     own_store: Mutex<Report>,
     shards: Mutex<Report>,
     delay: Mutex<Delay>,
-    pub relief: Relief,
+    /// For lateness that is the node's own, which any node that is on time can relieve.
+    relief: Relief,
+    /// For clients that wait, perhaps for what no node can get. Only a node that has many on time shows otherwise.
+    relief_from_waits: Relief,
     /// Whether the store role has had all that was committed before this process started.
     has_store_caught_up: AtomicBool,
 }
@@ -104,6 +107,7 @@ impl HealthCheck {
             shards: Mutex::default(),
             delay: Mutex::default(),
             relief: Relief::default(),
+            relief_from_waits: Relief::default(),
             has_store_caught_up: AtomicBool::new(false),
         });
         let this = check.clone();
@@ -176,6 +180,11 @@ impl HealthCheck {
             .join("; "))
     }
 
+    /// How many more shares of its clients the node should now give up.
+    pub fn take_shares_due(&self) -> usize {
+        self.relief.take_shares_due() + self.relief_from_waits.take_shares_due()
+    }
+
     /// For how long this node has had an obstacle.
     fn obstructed_for(&self) -> Duration {
         let ingest = self.ingest.lock().clone();
@@ -204,7 +213,8 @@ impl HealthCheck {
             // An overloaded node may also think that it is cut off, because it has no time to listen.
             let overload = serve.overload().map(|overload| overload.to_string());
             let refusal = overload.or_else(|| serve.health().err().map(|refusal| refusal.to_string()));
-            let outdone = self.relief.is_outdone().then(|| OUTDONE.into());
+            let outdone =
+                (self.relief.is_outdone() || self.relief_from_waits.is_outdone()).then(|| OUTDONE.into());
             let stall = serve
                 .stall()
                 .filter(|_| self.obstructed_for() >= OBSTACLE_TOLERANCE)
@@ -277,22 +287,27 @@ impl HealthCheck {
         let (Some((serve, _)), Some(ClusterView { nats, .. })) = (&self.roles.serve, &self.cluster) else {
             return;
         };
-        let offers =
-            NatsOffers::new(nats.client(), nats.prefix(), if serve.is_edge() { "edge" } else { "serve" });
+        let [offers, offers_for_waits] = [if serve.is_edge() { "edge" } else { "serve" }, "waits"]
+            .map(|group| NatsOffers::new(nats.client(), nats.prefix(), group));
         let last_arrival = Mutex::new(None);
         let own = || {
             if serve.take_arrival() {
                 *last_arrival.lock() = Some(Instant::now());
             }
             let (engine, behind_leader) = (serve.lag().unwrap_or_default(), self.delay.lock().behind_leader);
+            let lag = engine.of_node().max(behind_leader).max(self.obstructed_for());
+            Punctuality { lag, is_healthy: self.verdict().is_ok(), last_arrival: *last_arrival.lock() }
+        };
+        let of_clients = || {
             // Those who wait for a locked table would wait as long on any node.
             let is_locked =
                 self.ingest.lock().health.warnings.iter().any(|it| matches!(it, Outage::TableLocked(_)));
-            let of_clients = if is_locked { Duration::ZERO } else { engine.of_most() };
-            let lag = engine.of_node().max(behind_leader).max(of_clients).max(self.obstructed_for());
-            Punctuality { lag, is_healthy: self.verdict().is_ok(), last_arrival: *last_arrival.lock() }
+            own().of_clients(serve.lag().and_then(|lag| lag.of_most()).filter(|_| !is_locked))
         };
-        self.relief.run(&offers, own).await;
+        tokio::join!(
+            self.relief.run(&offers, own),
+            self.relief_from_waits.run(&offers_for_waits, of_clients)
+        );
     }
 
     async fn tell_edges(&self) {

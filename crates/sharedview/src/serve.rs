@@ -230,7 +230,7 @@ impl sv_http::Node for Node {
     }
 
     fn take_shares_to_drain(&self) -> usize {
-        self.running.get().map_or(0, |running| running.health.relief.take_shares_due())
+        self.running.get().map_or(0, |running| running.health.take_shares_due())
     }
 
     fn status(&self) -> BoxFuture<'static, serde_json::Value> {

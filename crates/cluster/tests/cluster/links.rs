@@ -27,6 +27,8 @@ struct Network {
     moves: [usize; NODES],
     /// They know none of the questions that compare links.
     older_builds: Vec<usize>,
+    /// They take no calls, and so do not announce themselves.
+    callers_only: Vec<usize>,
 }
 
 impl Network {
@@ -82,7 +84,9 @@ async fn start(network: Network) -> Arc<Mutex<Network>> {
             let announce = |announcement: &Announcement| {
                 let network = port.1.lock();
                 for ((_, roster, _), server) in network.nodes.iter().zip(network.servers) {
-                    if network.has_route(network.servers[number], server) {
+                    if network.has_route(network.servers[number], server)
+                        && !network.callers_only.contains(&number)
+                    {
                         roster.hear(announcement.clone());
                     }
                 }
@@ -154,4 +158,15 @@ async fn only_the_nodes_of_a_nats_server_that_is_cut_off_leave_it() {
     network.lock().broken_routes = vec![[0, 1], [0, 2]];
     sleep(60 * SECOND).await;
     assert_eq!(network.lock().moves, [1, 0, 0, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the unreachable leader stays")]
+async fn known_issue_a_standby_is_preferred_although_only_two_nodes_take_calls() {
+    let network = start(Network { callers_only: vec![2, 3, 4], ..Network::default() }).await;
+    network.lock().cut = Vec::from_iter((0..NODES).map(|caller| (caller, 0)));
+    sleep(10 * SECOND).await;
+    let network = network.lock();
+    assert!(network.those(Links::is_unreached).contains(&0));
+    assert_eq!(network.those(Links::reaches_only_standby), [1], "the unreachable leader stays");
 }

@@ -92,3 +92,29 @@ async fn a_node_that_no_client_reaches_takes_only_a_few_shares_and_then_stops_of
     // The last node of a rolling deployment has no client either, until the first share arrives.
     assert_eq!(outcome_after(10 * SECOND, &nodes, true, |time| time > 2 * SECOND).await, (19, 1));
 }
+
+/// The node that is on time gets a client of its own every other second, and none of those that are given up.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "shares went to nobody")]
+async fn known_issue_a_node_outside_the_balancer_takes_few_shares_although_it_has_clients_of_its_own() {
+    let (shares, _) =
+        outcome_after(30 * SECOND, &[SLIPPING, ON_TIME], true, |time| time.as_secs() % 2 == 0).await;
+    assert!(shares <= 4, "{shares} shares went to nobody");
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_wait_move_only_to_a_node_that_has_many_on_time() {
+    for (others_wait, expected) in [(None, (0, false)), (Some(Duration::ZERO), (19, true))] {
+        let (board, [waiting, other]) = (Board::default(), <[Relief; 2]>::default());
+        let node = |wait| {
+            Punctuality { lag: Duration::ZERO, is_healthy: true, last_arrival: Some(Instant::now()) }
+                .of_clients(wait)
+        };
+        tokio::select! {
+            _ = waiting.run(&board, || node(Some(6 * SECOND))) => {}
+            _ = other.run(&board, || node(others_wait)) => {}
+            () = sleep(10 * SECOND + SECOND / 4) => {}
+        }
+        assert_eq!((waiting.take_shares_due(), waiting.is_outdone()), expected);
+    }
+}

@@ -246,3 +246,10 @@ async fn a_new_standby_leaves_a_leader_to_catch_up() {
     sleep(seconds(60)).await;
     assert_eq!(world.database.calls("evict"), 0);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the slow leader stayed")]
+async fn known_issue_a_slow_leader_is_replaced_in_time_however_long_a_commit_takes_to_cross_its_link() {
+    let (delay, _) = beside_a_job(5, HALF, |database, key| insert(database, key..key + 700)).await;
+    assert!(delay < seconds(12), "the slow leader stayed, and a change took {delay:?}");
+}
