@@ -20,7 +20,7 @@ We rejected passing on calls instead of bytes. The third node would have held la
 
 ## What failed on the way
 
-The tests' proxy first knew a caller by the id in its handshake, and so cut the detour too. It now asks which process has the socket.
+The tests' proxy first knew a caller by the id in its handshake, and so cut the detour too. It now asks which process has the socket. It first read the list of all sockets for that, and on busy cores healthy connections timed out too. It now asks the kernel for the one socket.
 
 ## Cost
 

@@ -3,9 +3,11 @@
 use std::collections::HashMap;
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
+use std::io::Read;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
+use socket2::{Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -126,16 +128,29 @@ async fn forward(mut client: TcpStream, port: u16, mut link: watch::Receiver<Lin
     Ok(())
 }
 
+/// Asks sock_diag(7) for that one socket on the loopback. On a busy machine, reading the list of all sockets takes longer
+/// than a node waits for a handshake.
+fn inode_of([from, to]: [u16; 2]) -> Result<u32> {
+    const AF_NETLINK: i32 = 16;
+    const NETLINK_SOCK_DIAG: i32 = 4;
+    const BY_FAMILY: [u8; 2] = 20u16.to_ne_bytes();
+    const IPV4_TCP: [u8; 4] = [2, 6, 0, 0];
+    let header = [&72u32.to_ne_bytes()[..], &BY_FAMILY, &1u16.to_ne_bytes(), &[0; 8]].concat();
+    let (loopback, ports) =
+        ([&[127, 0, 0, 1][..], &[0; 12]].concat(), [from, to].map(u16::to_be_bytes).concat());
+    let (any_state, any_device, no_cookie) = ([0xff; 4], [0; 4], [0xff; 8]);
+    let request = [&header[..], &IPV4_TCP, &any_state, &ports, &loopback, &loopback, &any_device, &no_cookie];
+    let mut kernel = Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
+    kernel.send(&request.concat())?;
+    // A header and an `inet_diag_msg`, which ends with the inode.
+    let mut reply = [0; 88];
+    ensure!(kernel.read(&mut reply)? == reply.len() && reply[4..6] == BY_FAMILY, "the client has gone");
+    Ok(u32::from_ne_bytes(reply[84..].try_into()?))
+}
+
 /// Whether the process has the socket from the first of these ports to the second.
 fn has_socket(pid: u32, ports: [u16; 2]) -> Result<bool> {
-    let ([from, to], sockets) =
-        (ports.map(|port| format!(":{port:04X}")), fs::read_to_string("/proc/net/tcp")?);
-    let mut sockets = sockets
-        .lines()
-        .filter(|line| line.contains(&from))
-        .map(|line| Vec::from_iter(line.split_whitespace()));
-    let socket = sockets.find(|fields| fields[1].ends_with(&from) && fields[2].ends_with(&to));
-    let name = format!("socket:[{}]", socket.context("the client has gone")?[9]);
+    let name = format!("socket:[{}]", inode_of(ports)?);
     let mut files = fs::read_dir(format!("/proc/{pid}/fd"))?.flatten();
     Ok(files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target.as_os_str() == &*name)))
 }
