@@ -61,6 +61,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A tab that took over without tickets dropped its rows](tab-that-takes-over-without-tickets-drops-its-rows.md): `clients/tab-that-takes-over-without-tickets-drops-its-rows`
 - [A hash index let a client's time filters scan the table](hash-index-lets-a-client-scan-the-table.md): `clock/hash-index-lets-a-client-scan-the-table`
 - [A key that changed only its text corrupted a relation with a limit](respelled-key-corrupts-a-limited-relation.md): `clock/respelled-key-corrupts-a-limited-relation`
+- [On a subscriber, a guest got rows from after her access had run out](expired-guest-gets-a-subscribers-later-rows.md): `cluster/expired-permission-admits-replicated-rows`
 - [A new `max_offset_age` made current clients refetch](new-offset-age-makes-current-clients-refetch.md): `cluster/new-offset-age-makes-current-clients-refetch`
 - [An aggregate's groups ignored their collation](groups-ignore-the-collation.md): `core/groups-ignore-the-collation`
 - [An often updated related row held up the node](often-updated-related-row-holds-up-the-node.md): `core/often-updated-related-row-holds-up-the-node`
@@ -80,7 +81,10 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A write took an organization that its tab had not shown](write-takes-an-organization-that-its-tab-has-not-shown.md): `devices/write-takes-an-organization-that-its-tab-has-not-shown`
 - [A wrong clock threw away a saved write](wrong-clock-throws-away-a-saved-write.md): `devices/wrong-clock-throws-away-a-saved-write`
 - [An audit trigger stopped all reads of Postgres](audit-trigger-stops-all-reads-of-postgres.md): `history/audit-trigger-stops-all-reads-of-postgres`
+- [An import outruns the store, and everybody refetches](import-outruns-the-store-and-everybody-refetches.md): `history/import-outruns-the-store-and-everybody-refetches`
 - [A NATS replica that had kept lost records led, and the stores started afresh](nats-replica-keeps-lost-records-and-leads.md): `history/nats-replica-keeps-lost-records-and-leads`
+- [One rolled-back savepoint turns streaming off for good](one-rolled-back-savepoint-turns-streaming-off-for-good.md): `history/one-rolled-back-savepoint-turns-streaming-off-for-good`
+- [A restart during a backfill fills Postgres's disk for ever](restart-during-a-backfill-fills-postgress-disk-for-ever.md): `history/restart-during-a-backfill-fills-postgress-disk-for-ever`
 - [A restored subscriber passed the proof of continuity](restored-subscriber-passes-the-proof-of-continuity.md): `history/restored-subscriber-passes-the-proof-of-continuity`
 - [An edit of the catalog that was undone left wrong rows](undone-catalog-edit-leaves-wrong-rows.md): `history/undone-catalog-edit-leaves-wrong-rows`
 - [A witness missed a restore of a subscriber](witness-misses-a-restore-of-a-subscriber.md): `history/witness-misses-a-restore-of-a-subscriber`
@@ -90,6 +94,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [One user's window made a bulk update freeze the node](one-users-window-makes-a-bulk-update-freeze-the-node.md): `live/one-users-window-makes-a-bulk-update-freeze-the-node`
 - [Sorted lists outgrew the cache of groups](sorted-lists-outgrow-the-cache-of-groups.md): `live/sorted-lists-outgrow-the-cache-of-groups`
 - [An update of a row with many members froze the node](update-of-a-row-with-many-members-freezes-the-node.md): `live/update-of-a-row-with-many-members-freezes-the-node`
+- [Analyze in an open transaction keeps every leader out](analyze-in-an-open-transaction-keeps-every-leader-out.md): `maintenance/analyze-in-an-open-transaction-keeps-every-leader-out`
 - [A table's first client killed a concurrent index build](first-sync-kills-a-concurrent-index-build.md): `maintenance/first-sync-kills-a-concurrent-index-build`
 - [A table's first client made a parallel backup fail](first-sync-makes-a-parallel-backup-fail.md): `maintenance/first-sync-makes-a-parallel-backup-fail`
 - [An index on a function made a table unreadable](index-with-a-function-makes-a-table-unreadable.md): `maintenance/index-with-a-function-makes-a-table-unreadable`
@@ -143,6 +148,10 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A `citext` key was never served if the extension had its own schema](citext-in-its-own-schema-is-never-served.md): `totals/citext-in-its-own-schema-is-never-served`
 - [Two keys that printed alike became one row](keys-that-print-alike-lose-a-row.md): `totals/keys-that-print-alike-lose-a-row`
 - [A new label of an enum broke a live minimum](new-enum-label-breaks-a-minimum.md): `totals/new-enum-label-breaks-a-minimum`
+- [A base backup made new streams connect to Postgres](base-backup-makes-new-streams-connect-to-postgres.md): `upkeep/base-backup-makes-new-streams-connect-to-postgres`
+- [The check against policies failed on a key with a time](check-against-rls-fails-on-a-key-with-a-time.md): `upkeep/check-against-rls-fails-on-a-key-with-a-time`
+- [On a subscriber, a guest got rows from after her access had run out](expired-guest-gets-a-subscribers-later-rows.md): `upkeep/expired-guest-gets-a-subscribers-later-rows`
+- [A new leader went by a former time zone](new-leader-goes-by-a-former-time-zone.md): `upkeep/new-leader-goes-by-a-former-time-zone`
 - [A cancelled write was applied later](cancelled-write-is-applied-later.md): `writes/cancelled-write-is-applied-later`
 - [A damaged write was applied with other values](damaged-write-is-applied-with-other-values.md): `writes/damaged-write-is-applied-with-other-values`
 - [A failover lost a write that Postgres had never acknowledged](failover-loses-a-write-that-postgres-never-acknowledged.md): `writes/failover-loses-a-write-that-postgres-never-acknowledged`
@@ -258,11 +267,7 @@ Each script begins with its bug's cause.
 - [`core/latest-related-row-never-catches-up-after-an-outage`](../../tests/known-issues/core/latest-related-row-never-catches-up-after-an-outage.mjs) ([notes](latest-related-row-never-catches-up-after-an-outage.md))
 - [`core/store-outage-counts-as-time-away-on-an-edge`](../../tests/known-issues/core/store-outage-counts-as-time-away-on-an-edge.mjs) ([notes](store-outage-counts-as-time-away-on-an-edge.md))
 - [`core/touching-a-project-retests-its-tasks-for-every-member`](../../tests/known-issues/core/touching-a-project-retests-its-tasks-for-every-member.mjs) ([notes](touching-a-project-retests-its-tasks-for-every-member.md))
-- [`history/import-outruns-the-store-and-everybody-refetches`](../../tests/known-issues/history/import-outruns-the-store-and-everybody-refetches.mjs)
 - [`history/new-default-before-a-crash-makes-everybody-refetch`](../../tests/known-issues/history/new-default-before-a-crash-makes-everybody-refetch.mjs)
-- [`history/one-rolled-back-savepoint-turns-streaming-off-for-good`](../../tests/known-issues/history/one-rolled-back-savepoint-turns-streaming-off-for-good.mjs)
-- [`history/restart-during-a-backfill-fills-postgress-disk-for-ever`](../../tests/known-issues/history/restart-during-a-backfill-fills-postgress-disk-for-ever.mjs)
-- [`maintenance/analyze-in-an-open-transaction-keeps-every-leader-out`](../../tests/known-issues/maintenance/analyze-in-an-open-transaction-keeps-every-leader-out.mjs) ([notes](analyze-in-an-open-transaction-keeps-every-leader-out.md))
 - [`maintenance/explain-suggests-an-index-that-postgres-refuses`](../../tests/known-issues/maintenance/explain-suggests-an-index-that-postgres-refuses.mjs) ([notes](explain-suggests-an-index-that-postgres-refuses.md))
 - [`maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`](../../tests/known-issues/maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique.mjs) ([notes](new-primary-key-ends-queries-that-need-the-old-one-unique.md))
 - [`permissions/check-passes-shapes-that-cannot-be-served`](../../tests/known-issues/permissions/check-passes-shapes-that-cannot-be-served.mjs)
