@@ -21,3 +21,7 @@ The query has an error and no rows while the secrets differ. The proxy must pass
 ## Tests
 
 `clients/typescript/test/network.test.ts`: "a query whose proxy has refused a ticket comes back when it gives one" and "a query whose proxy refuses its user is not given to the next one who has the cookie".
+
+## Second reading
+
+A proxy's own denial [was retried after all](denied-query-comes-back-with-the-next-users-rows.md), if it came at a renewal. That is fixed.

@@ -23,3 +23,7 @@ One more statement for each write. A frozen server holds up that writer for 30 s
 ## Test
 
 In `clients/typescript/test/live/guesses.test.ts`: "a repeat does not wait for ever behind a frozen request, and commits so that it waits for a standby", and the two tests before it.
+
+## Second reading
+
+"a handler that waits keeps its transaction alive" failed once, as it stood at `9ee9bf3e`. It advanced its mock clock while its first statement still counted as running, so the only heartbeats were skipped. `167b2363` mended the test. A real timer cannot fire at that point.

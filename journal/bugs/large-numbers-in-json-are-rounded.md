@@ -21,3 +21,9 @@ The default parser gives a bigint for a whole number that a `number` would print
 ## Tests
 
 In `clients/typescript/test/parsing.test.ts`: "a guess keeps JSON exact, if it is raw or its parser gives bigints" and "a large number in JSON keeps its digits, and all else is as JavaScript reads it".
+
+## Second reading
+
+Stores, tabs, hydration and PGlite hold Postgres's text, and never see the bigint. Guesses and a live query of TanStack DB 0.15.2 take it, and 200,000 random large numbers that JavaScript wrote came back the same.
+
+A program for `e2cbe868` notices only where its digits were wrong: `JSON.stringify` and mixed arithmetic throw. If it passes such JSON to a write, the API gets that number as a string, like any bigint, where it got a rounded number. JSON full of long fractions took 7 times as long to parse, in one run.

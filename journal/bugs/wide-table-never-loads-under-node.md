@@ -21,3 +21,7 @@ Such a query's first request is wasted. An app's proxy must pass the parameter o
 ## Tests
 
 `crates/sharedview/tests/protocol/long_headers.rs`, and in `clients/typescript/test/live/values.test.ts`: "a table whose schema is too long for Node's headers loads".
+
+## Second reading
+
+An engine of `e2cbe868` ignores `schema_in_body`. A proxied query whose first request had failed loaded from one.

@@ -230,7 +230,7 @@ export class Core {
     else if ((event.type === "refused" || event.type === "ended") && life) this.#takeRefusal(life, event)
     else if (event.type === "disconnected") this.#disconnect(event.isPlanned)
     else if (event.type === "rejected") this.#reject(event.error)
-    else if (event.type === "revoked" && life) this.#fail(life.query, errorOf(event), true)
+    else if (event.type === "revoked" && life) this.#fail(life.query, errorOf(event), !isVerdict(event))
     else if (event.type === "impatient") {
       for (const key of event.queries) if (this.#awaited.includes(key)) this.#withdrawn.add(key)
     }
@@ -493,7 +493,7 @@ export class Core {
       this.#refetch(query, headers["electric-handle"])
     } else if (!isTransient(status) && (status !== 401 || (!isEnded && query.wasUnauthorized))) {
       // The engine marks a first sync's refusal if it may pass. Any other is a proxy's verdict, or has cost a read of rows.
-      const wasServed = wasMember || (life.offset !== "-1" && !query.refusals)
+      const wasServed = wasMember || (life.offset !== "-1" && !query.refusals && !isDenial(status))
       this.#fail(query, error, wasServed || status === 404 || "retry-after" in headers)
     } else if (isEnded && wasMember) {
       this.#resumeWithout(life, status)
@@ -616,6 +616,9 @@ const isAtCursor = (life: Life | undefined) => life?.stage === "member" || life?
 const errorOf = ({ status, body }: { status: number; body: unknown }) => new QueryError(describe(status, body), status)
 
 const isDenial = (status: number | undefined) => status === 401 || status === 403
+
+/** A proxy has denied its user. To ask again might bring the rows of the next one who has the cookie. */
+const isVerdict = ({ status, headers }: Refusal) => isDenial(status) && !("retry-after" in headers)
 
 const orderOf = (sortKey: string | undefined) => (sortKey ? sortKey.slice(0, sortKey.indexOf(".") + 1) : undefined)
 

@@ -641,6 +641,16 @@ story("a query whose proxy refuses its user is not given to the next one who has
   assert.equal(await refuseFor(world, 200, { status: 403 }), 1)
 })
 
+for (const status of [401, 403]) {
+  story(`a live query whose proxy denies a ticket with a ${status} is not asked for again either`, async (world) => {
+    const query = world.open("mine", { isProxied: true })
+    await world.agrees()
+    await Promise.all([world.client.refresh(), world.clock.pass(0).then(() => refuseFor(world, 1, { status }))])
+    assert.equal(query.status, "error")
+    assert.equal(await refuseFor(world, 200, { status }), 0)
+  })
+}
+
 story("a query that an engine was too old for is tried again", async (world) => {
   const query = world.client.query("mine", { groupBy: ["owner"] })
   await world.run()

@@ -721,3 +721,21 @@ openStory("a wrong digit in a write of format 1 goes unseen", /other values/, as
   await world.run(15_000)
   assert.deepEqual(api.marks, [], "it was applied with other values")
 })
+
+openStory("a write that a failover undoes is passed in another organization", /overtook/, async (api, world) => {
+  const page = api.open(ADA)
+  await world.run()
+  api.cutOffStandby()
+  await Promise.all([page.write().confirmed, world.run()])
+  page.crash()
+  api.route = (apply) => {
+    api.promoteStandby()
+    return apply()
+  }
+  api.open({ ...ADA, company: "acme" }).write()
+  await world.run(15_000)
+  for (const it of api.pages) it.crash()
+  api.open(ADA).tab.client.query("mine")
+  await world.run(30_000)
+  api.judge()
+})
