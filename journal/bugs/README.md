@@ -304,6 +304,13 @@ Each script begins with its bug's cause.
 | The convention on known issues | It now wants each in the README, and counts the client's. | yes, and two holes were then closed |
 | `a_row_that_many_views_move_together_is_not_decided_once_for_each` | Both cases became cheaper, which broke its ratio. It keeps the ratio on a workload in which each team also gains an empty project, and the old workload is a test of its own. | yes |
 | `a_join_gives_up_before_another_session_would_find_a_deadlock` | This new test required a short wait that kept a busy table from joining. | yes |
+| `what_an_event_trigger_writes_during_a_read_is_behind_its_watermark` | Its trigger is `ENABLE ALWAYS`, since an ordinary one no longer fires in a read. | yes |
+| `cluster/upgrade.rs` | It starts from `e2cbe868`, and its two tests of unsigned handles became one that requires a refetch. **Nothing now upgrades from `2b732361`,** or checks that row-level security is noticed after that. | yes |
+| Two stories in `outbox.test.ts` | A recorded outbox no longer goes to another engine, which asserted a bug. The old tab's story checks only the message, so a tab that starts later has no expected failure. | yes |
+| The frozen server in `live/guesses.test.ts` | It was a live handler that awaited its own repeat. Its heartbeat is now stopped. | yes |
+| `relief.rs`, `peers.rs`, `overload.rs` | New types, and more assertions. | yes, but for one later change of type |
+| The fake database of the ingest tests | It orders incarnations by position, as the SQL does. | no |
+| `valid-tokens-of-a-jwks-get-401` | Only its description, since half of its bug is fixed. | no |
 
 The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. Of the 91 scripts, 43 are `timed`, so a run in which one passes does not fail CI.
 
@@ -317,6 +324,13 @@ The manual now states these more weakly than at `e2cbe868`. Each buys a right an
 - Queries that depend on the zone, some tables, and some on-demand filters are refused.
 - A collection fails after a refetch of 10 s, and fewer guesses are placed in an order.
 - A saved write needs the engine's URL or the API's to stay the same.
+- A new query with a token is refused while Postgres is down.
+- A shape that uses a claim other than `sub` refetches if a row changed twice between two tokens, and a private window behind a proxy refetches when it grows.
+- A response that is being read may outlast its token. It holds nothing that was committed later.
+- A row on which a named shape's filter fails is hidden, where Postgres fails the query.
+- On a subscriber, queries with `now()` refetch after an outage.
+- A transaction that fills Postgres's disk as it is decoded makes everybody refetch.
+- A serve node that stays overloaded for a minute ends some open queries.
 
 ## Runs that failed while fixing
 
@@ -330,6 +344,13 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - Two open bugs' scripts gave no verdict: `admitted/node-outside-the-balancer-empties-a-late-one` and `searches/moving-projects-makes-filtered-windows-late`.
 - In a second run of the open bugs' scripts, two in `core` used an interval of days in a database outside UTC, which is now refused, and one had another wording than expected. They now use hours, and expect both wordings. Both in `searches` had a late control, and `history/import-outruns-the-store-and-everybody-refetches` passed.
 - No cause was found for the earlier failures in `covered_up.rs`, or of `a_fill_is_one_statement_on_an_index`. The other [earlier failures](#failed-runs) were not looked into.
+- In a full run beside eight other builds, `rows_go_round_the_broken_links_on_their_way` timed out. The tests' proxy read the list of all sockets within a handshake of 600 ms, and now asks for one. At the same time `open_streams_outlast_a_serve_node_that_is_killed_paused_stopped_or_cut_off` had one failed request, after all its proxies had stalled on and off for 13 s. Both causes come from the logs, and neither failure was reproduced.
+- `a_guess_is_what_postgres_then_has` failed once in a new test that moved its mock clock too early, which is mended.
+- Seed 1009 of `delivery.test.ts` fails, which is [an open bug](undone-write-is-overtaken-in-another-organization.md). Seed 127 failed under two fixes that were undone.
+- Seed 7087 of the simulation says `Unrepeatable`, alone among 400. As far as it was traced, its checker is wrong: a channel's checkpoint renews the handle, and `compare` files the earlier events under the new one. It is not mended.
+- The independent checker of a cluster failed in five of nine runs, each time for needless refetches or refusals that are listed as open. It found no wrong state.
+- The conventions test failed on a link in a comment, which made a circle of imports.
+- `related/hidden-related-rows-put-the-node-out-of-service` failed on a debug build, and passed once on a release build. It is still counted as open.
 
 # The bugs found earlier
 
