@@ -30,9 +30,21 @@
 The first judge also judged the names that edges relay, so an edge with another file than its serve node's got a 503 for every shape. An existing test caught that.
 At first a node was healthy at once if its file was the one in force. A change in its first 100 ms then looked older than its start, and left it in doubt.
 
+## Two more rules
+
+Reviews of `37179653` found six more leaks, which two rules cover.
+
+**Every version names its database, and comes into force in no other unless the deployment is known to have moved.** That is known if the saved log followed the database from which the dump came, if a node has run all along, or if a node's own file is that version. A dump from a database that the log did not follow is ignored. Anything else is *hearsay*. No node serves it, and nodes whose file it would replace refuse the shapes that differ until a `SIGHUP`.
+
+**Every instruction is dated when it is given, and keeps that date.** A signal is read at once, even by a standby. The date is saved in the data directory, so a crash does not renew it. A request is logged even if its file is in force.
+
 ## What is left
 
 With no `revision`, a late deploy of B after A, B and A cannot be told from a second try, and is applied. With neither a revision nor a pool, a node with an empty directory serves a file that the cluster has never seen replaced.
+
+A rollback to a lower revision keeps serving the higher. A node cannot tell it from a late deploy, and the released manual promises that such a node serves the file in force. This and the late deploy have expected failures in [`shape_instructions.rs`](../crates/sharedview/tests/protocol/shape_instructions.rs).
+
+A physical copy of a database has the original's identity. So a deployment that begins on such a copy with no log, or is refreshed by one a second time, takes the original's shapes. A standby does not own its directory and saves no date, so its own restart counts as a new deploy.
 
 ## Tests that changed
 

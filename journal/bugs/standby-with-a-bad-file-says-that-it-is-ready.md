@@ -1,13 +1,19 @@
-# A standby with a bad file says that it is ready (open)
+# A standby with a bad file said that it was ready
 
-Found by a model's review of the operator's tools at `37179653`. Its script, [`upkeep/standby-with-a-bad-file-says-that-it-is-ready`](../../tests/known-issues/upkeep/standby-with-a-bad-file-says-that-it-is-ready.mjs), is expected to fail.
+Found by a model's review of the operator's tools at `37179653`. Its script is `upkeep/standby-with-a-bad-file-says-that-it-is-ready`.
 
-## How it shows
+## How it showed
 
-A second process starts with a file that adds a shape whose table does not exist yet, or whose limit is too large. It answers 202, so the deploy stops the first process. It then fails its health check until the file fits. That breaks promises D88 and P81.
+A second process started with a new shape whose table did not exist, or whose limit was too large. It answered 202, so the deploy stopped the first. It then failed its health check.
 
 ## Cause
 
-A standby runs only `Keeper::check_at_start`, which looks for typos. The whole check, on which the node's health depends, runs after the takeover.
+A standby looked only for typos. The whole check ran after the takeover.
 
-Open.
+## Fix
+
+A standby whose file is new to its data directory runs the whole check of the changed shapes, and answers 503 until that passes. One with an empty directory of its own cannot tell which shapes have changed, and is still checked only at the takeover.
+
+## Test
+
+`a_standby_is_ready_only_once_its_new_shapes_can_be_served`, in [`shape_instructions.rs`](../../crates/sharedview/tests/protocol/shape_instructions.rs).

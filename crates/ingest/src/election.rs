@@ -437,10 +437,7 @@ impl Election {
     ) -> Result<(SavedLog, Vec<SourceEvent>), StepDown> {
         let session = opened.session.clone();
         session.follow(Arc::default());
-        // A source that was restored has lost the latest changes of the shapes, and the new epoch replaces the log.
-        if let Some(saved) = &tail.saved {
-            crate::named_shapes::keep(&*session, &saved.checkpoint.catalog.named_shapes).await?;
-        }
+        crate::named_shapes::carry_over(&*session, tail.saved.as_ref()).await?;
         let head = session.head().await?;
         session.emit(None).await?;
         let mut is_replicated = false;

@@ -2,12 +2,14 @@
 //!
 //! An epoch begins with an empty catalog. Its leader answers no request until it has put the versions back, so no table
 //! joins before that, and no node can serve a row under a shape that was replaced in an earlier epoch.
+//!
+//! Each version names its database, and comes into force in no other unless the log shows that the deployment has moved.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use sv_model::{Catalog, Position, ShapesVersion};
-use sv_ports::{CatalogEvent, IngestError, SourceSession};
+use sv_ports::{CatalogEvent, IngestError, SavedLog, SourceSession, database_of};
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::sleep;
 
@@ -22,22 +24,59 @@ pub struct KeptShapes {
     changing: Mutex<()>,
 }
 
-/// Adds versions to those that the source keeps, and returns all that it then has, the latest first.
-pub async fn keep(
+fn is_of(version: &ShapesVersion, database: &str) -> bool {
+    version.database.as_ref().is_none_or(|it| it == database)
+}
+
+/// Has the source keep these versions in place of `kept`, and returns them merged. All three lists have the latest first.
+async fn replace(
     session: &dyn SourceSession,
-    versions: &[Arc<ShapesVersion>],
+    kept: &[Arc<ShapesVersion>],
+    versions: Vec<ShapesVersion>,
 ) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
-    let kept = session.kept_shapes().await?;
-    let mut all = Catalog { named_shapes: kept.clone(), ..Catalog::default() };
-    versions.iter().rev().for_each(|version| all.change_shapes((**version).clone()));
+    let mut all = Catalog::default();
+    for version in versions.into_iter().rev() {
+        all.change_shapes(ShapesVersion { database: Some(session.database().into()), ..version });
+    }
     if all.named_shapes != kept {
         session.keep_shapes(&all.named_shapes).await?;
     }
     Ok(all.named_shapes)
 }
 
+/// Decides which versions a new epoch has. It replaces the saved log, and a source that was restored has lost the latest.
+pub async fn carry_over(session: &dyn SourceSession, saved: Option<&SavedLog>) -> Result<(), IngestError> {
+    let (kept, here) = (session.kept_shapes().await?, session.database());
+    let followed = saved.map_or(here, |it| database_of(&it.source));
+    let carry = |it: &ShapesVersion, is_ours: bool| ShapesVersion {
+        is_hearsay: it.is_hearsay || !is_ours,
+        ..it.clone()
+    };
+    let is_logs_source = followed == here || kept.iter().any(|it| is_of(it, followed));
+    let logged = saved.iter().flat_map(|it| &it.checkpoint.catalog.named_shapes);
+    let mut versions = Vec::from_iter(logged.map(|it| carry(it, is_logs_source)));
+    // With no log, an upgrade of Postgres looks the same as another deployment's dump.
+    let possible = kept.iter().filter(|it| saved.is_none() || is_of(it, followed) || is_of(it, here));
+    versions.extend(possible.map(|it| carry(it, is_of(it, followed))));
+    replace(session, &kept, versions).await.map(drop)
+}
+
+/// Adds versions to those that the source keeps, drops any that a dump has brought, and returns all that it then has.
+async fn keep(
+    session: &dyn SourceSession,
+    versions: &[Arc<ShapesVersion>],
+) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
+    let kept = session.kept_shapes().await?;
+    let ours = kept.iter().filter(|it| is_of(it, session.database()));
+    let all = Vec::from_iter(versions.iter().chain(ours).map(|it| (**it).clone()));
+    replace(session, &kept, all).await
+}
+
 impl Leadership {
     pub async fn change_shapes(&self, version: ShapesVersion) -> Result<Position, IngestError> {
+        if !is_of(&version, self.session.database()) {
+            return Err(IngestError::Invalid("these shapes were in force for another database".into()));
+        }
         self.merge_shapes(Some(version.into())).await?;
         self.until(|_| true).await
     }

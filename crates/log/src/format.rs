@@ -382,10 +382,10 @@ mod tests {
         let shapes = ShapesVersion {
             number: 1,
             revision: Some(2),
-            pool: None,
             text: "text".into(),
             files,
             defined_in,
+            ..ShapesVersion::default()
         };
         // `check` would take the map of shapes for a struct, and add a field to it.
         let recorded = golden::bytes("shapes-with-a-revision", &format::encode(&shapes));

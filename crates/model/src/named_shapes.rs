@@ -35,7 +35,7 @@ pub struct ShapeName {
     pub is_relayed: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShapesVersion {
     /// See [`ShapesVersion::is_after`]. It is zero for a file that has not been proposed to the log.
     pub number: u64,
@@ -51,10 +51,24 @@ pub struct ShapesVersion {
     pub files: Vec<FileId>,
     /// For each shape, the file since which it has not changed.
     pub defined_in: BTreeMap<String, FileId>,
+    /// The database for which a leader took it. Dumps and data directories carry versions to other deployments.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub database: Option<String>,
+    /// Whether it came from another database, and may be another deployment's. No node serves it, and it only
+    /// [contests](ShapesVersion::may_replace) the files that it would replace.
+    #[serde(rename = "!is_hearsay", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_hearsay: bool,
+    /// Whether the operator asked for the file while it was in force, which withdraws any earlier change that is on its way.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repeated: bool,
 }
 
 impl ShapesVersion {
     pub fn is_related_to(&self, other: &ShapesVersion) -> bool {
+        self.is_hearsay == other.is_hearsay && self.is_for_same_nodes(other)
+    }
+
+    fn is_for_same_nodes(&self, other: &ShapesVersion) -> bool {
         match (&self.pool, &other.pool) {
             (Some(ours), Some(theirs)) => ours == theirs,
             _ => self.files.iter().any(|file| other.files.contains(file)),
@@ -64,14 +78,26 @@ impl ShapesVersion {
     /// Whether this may be a later version of the other, although no node has seen it replace that. Nodes that keep no
     /// data directory never do. It may equally be the file of other nodes, so neither is served in place of the other.
     pub fn may_replace(&self, other: &ShapesVersion) -> bool {
+        if self.is_hearsay || other.is_hearsay {
+            return !other.is_hearsay
+                && self.is_for_same_nodes(other)
+                && self.is_after(other)
+                && !other.settles(self);
+        }
         (self.pool.is_none() && other.pool.is_none() && self.revision > other.revision)
             && self.defined_in.keys().any(|name| other.defined_in.contains_key(name))
             && !self.is_related_to(other)
     }
 
+    /// Whether the other is hearsay that this version confirms or replaces.
+    fn settles(&self, other: &ShapesVersion) -> bool {
+        (other.is_hearsay && !self.is_hearsay && self.is_for_same_nodes(other))
+            && (self.number >= other.number && self.files.contains(&other.files[0]))
+    }
+
     /// Whether the catalog needs no entry for the other beside this one. Each deploy would otherwise leave one behind.
     fn stands_for(&self, other: &ShapesVersion) -> bool {
-        other.files.len() == 1 && self.may_replace(other)
+        self.settles(other) || !self.is_hearsay && other.files.len() == 1 && self.may_replace(other)
     }
 
     /// Which of two related versions is in force. A node that was away can propose a file that has been replaced meanwhile,
@@ -80,8 +106,9 @@ impl ShapesVersion {
         if self.revision != other.revision {
             return self.revision > other.revision;
         }
-        let has_overtaken =
-            |a: &Self, b: &Self| a.files.contains(&b.files[0]) && !b.files.contains(&a.files[0]);
+        let has_overtaken = |a: &Self, b: &Self| {
+            !b.is_repeated && a.files.contains(&b.files[0]) && !b.files.contains(&a.files[0])
+        };
         has_overtaken(self, other) || !has_overtaken(other, self) && self.number > other.number
     }
 
@@ -132,7 +159,8 @@ impl Catalog {
                 }
                 new.note_replaced(&old);
             }
-            self.named_shapes.retain(|old| !new.stands_for(old));
+            let needless = Vec::from_iter(self.named_shapes.extract_if(.., |old| new.stands_for(old)));
+            needless.iter().filter(|old| old.is_hearsay).for_each(|old| new.note_replaced(old));
             self.named_shapes.insert(0, Arc::new(new));
             let mut room = 0..MAX_VERSIONS;
             self.named_shapes.retain(|it| it.pool.is_some() || room.next().is_some());
@@ -147,11 +175,10 @@ mod tests {
     fn version(number: u64, files: &[&str]) -> ShapesVersion {
         ShapesVersion {
             number,
-            revision: None,
-            pool: None,
             text: files[0].into(),
             files: files.iter().map(|it| FileId::of(it)).collect(),
             defined_in: [("tasks".into(), FileId::of(files[0]))].into(),
+            ..ShapesVersion::default()
         }
     }
 
@@ -193,6 +220,17 @@ mod tests {
                 catalog.named_shapes.iter().any(|it| it.may_replace(&deploy(7, pool))),
                 pool.is_none()
             );
+        }
+    }
+
+    #[test]
+    fn a_repeated_file_withdraws_an_earlier_change_in_either_order() {
+        let (change, repeated) =
+            (version(1, &["b", "a"]), ShapesVersion { is_repeated: true, ..version(2, &["a"]) });
+        for order in [[&change, &repeated], [&repeated, &change]] {
+            let mut catalog = Catalog::default();
+            order.into_iter().for_each(|it| catalog.change_shapes(it.clone()));
+            assert_eq!(catalog.shapes_for(&change).unwrap().text, "a");
         }
     }
 

@@ -229,6 +229,11 @@ pub trait SourceSession: Send + Sync + 'static {
     /// Commits the catalog event to the source's log. With `None` it commits an empty transaction, as an anchor.
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError>;
 
+    /// The [`database_of`] the source's identity.
+    fn database(&self) -> &str {
+        ""
+    }
+
     /// What was last given to [`SourceSession::keep_shapes`], by any session.
     async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
         Ok(Vec::new())

@@ -378,6 +378,10 @@ impl SourceSession for Session {
         Ok(self.0.call(Priority::Move, "SELECT NULL FROM @name@.emit($1)", &[&message]).await?)
     }
 
+    fn database(&self) -> &str {
+        sv_ports::database_of(&self.0.acquired.identity)
+    }
+
     async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
         let sql = "SELECT coalesce(json_agg(version), '[]') \
             FROM @name@.facts, json_array_elements(message) version WHERE history = 'shapes'";

@@ -21,6 +21,7 @@ use crate::cluster::{self, Membership, Role};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
 use crate::roles::{Roles, serve_config};
+use crate::shapes::instructions;
 use crate::shapes::keeper::{self, Keeper};
 use crate::{data_directory, dev, environment, process, standby, status, telemetry};
 
@@ -61,10 +62,13 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
 
     let before_start = Mutex::new(Health::Waiting("starting".into()));
     let node = Arc::new(Node { running: OnceLock::new(), before_start, metrics, shapes });
+    if node.shapes.is_none() && !arguments.is_dev {
+        instructions::ignore_hangups()?;
+    }
     match &node.shapes {
         Some(shapes) => {
+            shapes.clone().spawn(node.clone(), arguments, is_standby)?;
             shapes.check_at_start(arguments).await?;
-            shapes.clone().spawn(node.clone(), arguments.is_dev)?;
         }
         None if is_standby => {}
         None => keeper::note_absence(&arguments.data_dir),
@@ -179,9 +183,6 @@ fn access(
         Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
     let shapes = Arc::new(Keeper::open(path, all)?);
     let takes_clients = all.cluster.has(Role::Serve) || all.cluster.has(Role::Edge);
-    if !takes_clients {
-        keeper::ignore_hangups()?;
-    }
     Ok((access.with_named_shapes(shapes.in_force.clone(), tokens), takes_clients.then_some(shapes)))
 }
 
@@ -225,6 +226,7 @@ impl sv_http::Node for Node {
             (Health::Active(warnings), Some(shapes)) => {
                 shapes.health().map_or_else(Health::Waiting, |more| Health::Active([warnings, more].concat()))
             }
+            (health @ Health::Standby(_), Some(shapes)) => shapes.obstacle().map_or(health, Health::Waiting),
             (health, _) => health,
         }
     }

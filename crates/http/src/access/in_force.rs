@@ -67,7 +67,8 @@ impl LoadedShapes {
         let file = ShapesFile::parse(&text)?;
         let (revision, pool) = (file.revision, file.pool.clone());
         let defined_in = file.shapes.keys().map(|name| (name.clone(), id)).collect();
-        let version = ShapesVersion { number: 0, revision, pool, text, files: vec![id], defined_in };
+        let version =
+            ShapesVersion { revision, pool, text, files: vec![id], defined_in, ..Default::default() };
         Ok(LoadedShapes::new(Arc::new(version), file))
     }
 
@@ -101,6 +102,10 @@ struct State {
     own: Option<Arc<LoadedShapes>>,
     /// Whether the node has read the log up to its own start, so that any further change is later than `own`.
     has_caught_up: bool,
+    /// The version from the data directory, until that is known to be this deployment's or another database's.
+    recalled: Option<Arc<ShapesVersion>>,
+    /// That version, if it is another database's but may still be meant.
+    hearsay: Option<Arc<ShapesVersion>>,
     catalog: Arc<Catalog>,
     view_bytes: usize,
     limits: Limits,
@@ -112,11 +117,14 @@ struct State {
 pub struct Withheld {
     pub by_own_file: BTreeSet<String>,
     pub by_higher_revision: BTreeSet<String>,
+    pub by_hearsay: BTreeSet<String>,
 }
 
 impl Withheld {
     fn has(&self, name: &str) -> bool {
-        self.by_own_file.contains(name) || self.by_higher_revision.contains(name)
+        self.by_own_file.contains(name)
+            || self.by_higher_revision.contains(name)
+            || self.by_hearsay.contains(name)
     }
 }
 
@@ -134,6 +142,14 @@ impl State {
         self.current = Arc::new(new);
     }
 
+    fn possible_successors(&self) -> impl Iterator<Item = &Arc<ShapesVersion>> {
+        self.catalog
+            .named_shapes
+            .iter()
+            .chain(&self.hearsay)
+            .filter(|it| it.may_replace(&self.current.version))
+    }
+
     fn decide(&mut self) {
         let (catalog, current) = (self.catalog.clone(), self.current.version.clone());
         // A node that starts with the file of other nodes joins them, and does not bring its former fellows along.
@@ -143,6 +159,10 @@ impl State {
         {
             self.take(later.clone());
         }
+        self.recalled.take_if(|recalled| {
+            let logged = catalog.shapes_for(recalled);
+            logged.is_some_and(|it| it.database == recalled.database || it.number == recalled.number)
+        });
         let LoadedShapes { version, file, unreadable, .. } = &*self.current;
         self.unreadable = unreadable.clone();
         let (mut limits, mut withheld) = (file.limits.on_node_with(self.view_bytes), Withheld::default());
@@ -151,12 +171,18 @@ impl State {
             let names = file.shapes.keys().chain(other.shapes.keys());
             withheld.extend(names.filter(|name| !file.defines_alike(name, other)).cloned());
         };
-        if let Some(own) = self.own.as_ref().filter(|own| own.version.revision >= version.revision) {
+        if let Some(own) = self
+            .own
+            .as_ref()
+            .filter(|own| self.recalled.is_some() || own.version.revision >= version.revision)
+        {
             contest(&own.file, &mut withheld.by_own_file);
         }
-        for higher in catalog.named_shapes.iter().filter(|it| it.may_replace(version)) {
-            let higher = LoadedShapes::stored(higher.clone(), &self.current);
-            contest(&higher.file, &mut withheld.by_higher_revision);
+        for higher in Vec::from_iter(self.possible_successors().cloned()) {
+            let names =
+                if higher.is_hearsay { &mut withheld.by_hearsay } else { &mut withheld.by_higher_revision };
+            let higher = LoadedShapes::stored(higher, &self.current);
+            contest(&higher.file, names);
             self.unreadable = higher.unreadable.or(self.unreadable.take());
         }
         (self.limits, self.withheld) = (limits, withheld);
@@ -180,10 +206,21 @@ impl ShapesJudge for Judge {
 impl ShapesInForce {
     /// A node starts with its `own` file, and with the version that was in force when it last ran, if it knows that.
     pub fn new(own: Arc<LoadedShapes>, earlier: Option<LoadedShapes>, view_bytes: usize) -> ShapesInForce {
+        let recalled = earlier.as_ref().map(|it| it.version.clone()).filter(|it| it.database.is_some());
         let (current, own) = (earlier.map_or(own.clone(), Arc::new), Some(own));
-        let (unreadable, has_caught_up, catalog, limits, withheld) = Default::default();
-        let mut state =
-            State { current, unreadable, own, has_caught_up, catalog, view_bytes, limits, withheld };
+        let (unreadable, has_caught_up, hearsay, catalog, limits, withheld) = Default::default();
+        let mut state = State {
+            current,
+            unreadable,
+            own,
+            has_caught_up,
+            recalled,
+            hearsay,
+            catalog,
+            view_bytes,
+            limits,
+            withheld,
+        };
         state.decide();
         ShapesInForce { judge: Arc::new(Judge(RwLock::new(state))), serve: OnceLock::new() }
     }
@@ -196,8 +233,35 @@ impl ShapesInForce {
     /// Takes a version that the log may lack. It ends no stream, so call it before [`ShapesInForce::follow`].
     pub fn recall(&self, version: Arc<ShapesVersion>) {
         let mut state = self.judge.0.write();
+        state.recalled = Some(version.clone()).filter(|it| it.database.is_some());
         state.take(version);
         state.decide();
+    }
+
+    /// The version from the data directory, while it may be another deployment's.
+    pub fn recalled(&self) -> Option<Arc<ShapesVersion>> {
+        self.judge.0.read().recalled.clone()
+    }
+
+    pub fn accept_recalled(&self) {
+        let mut state = self.judge.0.write();
+        state.recalled = None;
+        state.decide();
+    }
+
+    /// Begins again from the node's own file, since the version from the data directory is another database's.
+    pub fn reject_recalled(&self, own: &LoadedShapes, may_be_meant: bool) {
+        let mut state = self.judge.0.write();
+        let Some(recalled) = state.recalled.take() else { return };
+        state.hearsay =
+            may_be_meant.then(|| Arc::new(ShapesVersion { is_hearsay: true, ..(*recalled).clone() }));
+        state.take(own.version.clone());
+        state.decide();
+    }
+
+    /// The versions from other databases that contest the one in force.
+    pub fn hearsay(&self) -> Vec<Arc<ShapesVersion>> {
+        self.judge.0.read().possible_successors().filter(|it| it.is_hearsay).cloned().collect()
     }
 
     /// Says that the node has seen every change from before its start. The next one overrules the file that it started with.

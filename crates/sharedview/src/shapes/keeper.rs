@@ -8,24 +8,28 @@ use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_http::{LoadedShapes, Node, ShapesFile, ShapesInForce, Withheld};
 use sv_model::{FileId, ShapesVersion};
 use sv_ports::IngestError;
 use sv_serve::TextOrderPolicy;
-use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::check::{self, Rules, Verdict};
-use super::schema::{Schema, Serving};
+use super::instructions::{self, Given, Instruction, Occasion, file_at};
+use super::schema::{Database, Schema, Serving};
 use super::typos;
 use crate::arguments::ServeArguments;
 
 const RECORD: &str = "shapes-in-force.json";
+/// The last file that the node was given and its date, until the file on its disk is in force.
+const GIVEN: &str = "shapes-given.json";
 const ROUND: Duration = Duration::from_millis(500);
 /// A node starts without the check if Postgres takes longer than this.
 const START_PATIENCE: Duration = Duration::from_secs(5);
@@ -37,6 +41,7 @@ const REPLACED: &str = "it has been replaced, and a start with it may be late or
     it, or bring it up to date";
 const OVERTAKEN: &str =
     "a later change was made while it waited. Bring it up to date, or send SIGHUP to apply it";
+const UNCHECKED: &str = "it has yet to be checked";
 const LOWER_REVISION: &str = "the file in force has a higher `revision`";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
 
@@ -48,56 +53,25 @@ struct Record {
     in_force: Arc<ShapesVersion>,
 }
 
-fn save(data_dir: &Path, record: Option<&Record>) -> std::io::Result<()> {
-    let new = data_dir.join(RECORD).with_extension("new");
-    fs::write(&new, serde_json::to_vec(&record)?)?;
+fn save(path: &Path, value: &impl Serialize) -> std::io::Result<()> {
+    let new = path.with_extension("new");
+    fs::write(&new, serde_json::to_vec(value)?)?;
     fs::File::open(&new)?.sync_all()?;
-    fs::rename(new, data_dir.join(RECORD))
+    fs::rename(new, path)
 }
 
-fn recall(data_dir: &Path) -> Option<Option<Record>> {
-    serde_json::from_slice(&fs::read(data_dir.join(RECORD)).ok()?).ok()
-}
-
-/// Keeps a node that takes no clients alive through a reload that is sent to every node.
-pub fn ignore_hangups() -> std::io::Result<()> {
-    signal(SignalKind::hangup()).map(drop)
+fn recall<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
 }
 
 /// Records that the node has no shapes, so that it will know any to be new.
 pub fn note_absence(data_dir: &Path) {
-    _ = save(data_dir, None);
+    _ = save(&data_dir.join(RECORD), &None::<Record>);
 }
 
 pub fn load(path: &Path) -> Result<LoadedShapes> {
     let load = || anyhow::Ok(LoadedShapes::first(fs::read_to_string(path)?)?);
     load().with_context(|| format!("cannot read the shapes in {}", path.display()))
-}
-
-fn now() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
-
-/// When the operator gave the node a file. A standby, or a node that is cut off, gets to apply it only much later, and
-/// must not then undo a change that was made meanwhile.
-#[derive(Clone, Copy)]
-struct Given {
-    /// The number that its version would have had then.
-    number: u64,
-    /// The file that the node then took to be in force.
-    in_force: FileId,
-}
-
-impl Given {
-    fn now(shapes: &ShapesInForce) -> Given {
-        let version = shapes.current().version.clone();
-        Given { number: now().max(version.number + 1), in_force: version.files[0] }
-    }
-
-    /// It is no change if the file that was in force has merely been logged.
-    fn is_overtaken_by(&self, version: &ShapesVersion) -> bool {
-        version.number >= self.number && version.files != [self.in_force]
-    }
 }
 
 fn check_limits(file: &ShapesFile, heartbeat: Duration) -> Result<()> {
@@ -137,17 +111,12 @@ pub struct Keeper {
 struct Report {
     /// Why the file with which the node started is refused, if it is. It is `None` until that has been tried.
     start: Option<Result<(), String>>,
+    /// Why a process that stands by would not be healthy after taking over.
+    obstacle: Option<String>,
     /// Why the node's own file is not the one in force.
     file: Option<String>,
     /// The shapes in force that cannot be served.
     refused: Vec<String>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Occasion {
-    Start,
-    /// A signal, or a save under `dev`.
-    Request,
 }
 
 /// What becomes of a file that has no fault.
@@ -160,14 +129,16 @@ impl Keeper {
     pub fn open(path: &Path, arguments: &ServeArguments) -> Result<Keeper> {
         let (own, data_dir) = (Arc::new(load(path)?), arguments.data_dir.clone());
         check_limits(&own.file, arguments.http.heartbeat)?;
-        let record = recall(&data_dir);
+        let record: Option<Option<Record>> = recall(&data_dir.join(RECORD));
+        let given =
+            recall::<(FileId, Given)>(&data_dir.join(GIVEN)).filter(|it| it.0 == own.version.files[0]);
         let earlier = record.clone().flatten().map(|it| it.in_force);
         let earlier =
             earlier.filter(|it| !is_other_pool(it, &own.version)).map(|it| LoadedShapes::stored(it, &own));
         let (tables, max_window_rows) = (&arguments.access.tables, arguments.limits.max_window_rows);
         let in_force = Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes));
         Ok(Keeper {
-            started: Given::now(&in_force),
+            started: given.map_or_else(|| Given::now(&in_force), |it| it.1),
             in_force,
             own,
             record,
@@ -221,10 +192,29 @@ impl Keeper {
         Ok(())
     }
 
+    /// A deploy ends the old process once the new one stands by, so the shapes that it changes are checked before that.
+    async fn check_for_takeover(self: Arc<Self>, source: sv_postgres::Config) {
+        while matches!(*self.report.lock(), Report { start: None, obstacle: Some(_), .. }) {
+            let check = async {
+                let mut schema = Schema::open(&source, self.text_order).await?;
+                self.check_changes(&self.own, Some(&self.in_force.current()), &mut schema).await
+            };
+            let obstacle = check.await.err().map(|error| format!("{error:#}"));
+            self.report.lock().obstacle = obstacle;
+            sleep(RETRY_INTERVAL).await;
+        }
+        self.report.lock().obstacle = None;
+    }
+
+    pub fn obstacle(&self) -> Option<String> {
+        let obstacle = self.report.lock().obstacle.clone()?;
+        Some(format!("this process could not take over with {}: {obstacle}", self.path.display()))
+    }
+
     /// Takes the changes that the directory's last owner saw while this process stood by.
     pub fn take_over(&self) {
         let (current, saved) =
-            (self.in_force.current(), recall(&self.data_dir).flatten().map(|it| it.in_force));
+            (self.in_force.current(), recall(&self.data_dir.join(RECORD)).map(|it: Record| it.in_force));
         let is_later =
             |it: &Arc<ShapesVersion>| it.is_related_to(&current.version) && it.is_after(&current.version);
         if let Some(saved) = saved.filter(is_later) {
@@ -238,16 +228,21 @@ impl Keeper {
     /// The warnings, or why the node must take no clients. A deploy then stops at the first node that has a bad file.
     pub fn health(&self) -> Result<Vec<String>, String> {
         self.in_force.check_readable()?;
-        let Report { start, file, refused } = &*self.report.lock();
-        let start = start.clone().unwrap_or(Err("it has yet to be checked".into()));
+        let Report { start, file, refused, .. } = &*self.report.lock();
+        let start = start.clone().unwrap_or(Err(UNCHECKED.into()));
         start.map_err(|reason| self.not_in_force(&reason))?;
-        let Withheld { by_own_file, by_higher_revision } = self.in_force.withheld();
+        let Withheld { by_own_file, by_higher_revision, by_hearsay } = self.in_force.withheld();
         let withheld = [
             (by_own_file, "they differ between the file in force and the one with which this node started"),
             (
                 by_higher_revision,
                 "they differ in a file with a higher `revision`. Bring this node's file up to date, or give it a \
                 `pool` if that file is for other nodes",
+            ),
+            (
+                by_hearsay,
+                "they differ in a later file that was in force for another database, as before a restore. Bring this \
+                node's file up to date if need be, and send SIGHUP",
             ),
         ];
         let withheld = withheld.into_iter().filter(|(shapes, _)| !shapes.is_empty());
@@ -259,8 +254,25 @@ impl Keeper {
 
     /// `dev` takes the file whenever it has changed. `serve` waits for SIGHUP, since a file that is half written can be
     /// valid, and lack a `where`.
-    pub fn spawn(self: Arc<Self>, node: Arc<dyn Node>, is_dev: bool) -> Result<()> {
-        let hangups = (!is_dev).then(|| signal(SignalKind::hangup())).transpose()?;
+    pub fn spawn(
+        self: Arc<Self>,
+        node: Arc<dyn Node>,
+        arguments: &ServeArguments,
+        is_standby: bool,
+    ) -> Result<()> {
+        let hangups =
+            (!arguments.is_dev).then(|| instructions::hangups(self.path.clone(), self.in_force.clone()));
+        let hangups = hangups.transpose()?;
+        if !is_standby {
+            self.note(&self.first_instruction(arguments.is_dev));
+        }
+        if arguments.is_single_process()
+            && self.is_new() == Some(true)
+            && let Ok(source) = arguments.source.config()
+        {
+            self.report.lock().obstacle = Some(UNCHECKED.into());
+            tokio::spawn(self.clone().check_for_takeover(source));
+        }
         tokio::spawn(async move {
             let serving = &loop {
                 match node.serving() {
@@ -268,6 +280,7 @@ impl Keeper {
                     None => sleep(ROUND / 10).await,
                 }
             };
+            self.present_record(serving).await;
             tokio::join!(
                 self.take_changes(serving, hangups),
                 self.keep_logged(serving),
@@ -277,32 +290,62 @@ impl Keeper {
         Ok(())
     }
 
-    fn file_on_disk(&self) -> Option<FileId> {
-        fs::read_to_string(&self.path).ok().map(|text| FileId::of(&text))
+    /// Finds out whether the version from the data directory is this deployment's. Only the leader knows the database.
+    async fn present_record(&self, (serve, ingest): &Serving) {
+        while let Some(version) = self.in_force.recalled().filter(|it| it.text != self.own.version.text) {
+            if serve.pass_source(serve.epoch().unwrap_or_default()).await.is_ok() {
+                match ingest.change_shapes((*version).clone()).await {
+                    Ok(_) => break,
+                    Err(IngestError::Invalid(_)) => {
+                        let had_file =
+                            self.record.iter().flatten().any(|it| it.own == self.own.version.files[0]);
+                        return self.in_force.reject_recalled(&self.own, had_file);
+                    }
+                    Err(_) => {}
+                }
+            }
+            sleep(ROUND / 5).await;
+        }
+        self.in_force.accept_recalled();
+    }
+
+    fn first_instruction(&self, is_dev: bool) -> Instruction {
+        if is_dev {
+            return Instruction::request(&self.path, Given::now(&self.in_force));
+        }
+        let (file, shapes) = (Some(self.own.version.files[0]), Ok(self.own.clone()));
+        Instruction { occasion: Occasion::Start, given: self.started, file, shapes }
+    }
+
+    /// A restart with the same file is no new instruction, and keeps the date of this one.
+    fn note(&self, instruction: &Instruction) {
+        _ = save(&self.data_dir.join(GIVEN), &(instruction.file, instruction.given));
     }
 
     fn not_in_force(&self, reason: &str) -> String {
         format!("{} is not in force: {reason}", self.path.display())
     }
 
-    async fn take_changes(&self, serving: &Serving, mut hangups: Option<Signal>) -> Infallible {
+    async fn take_changes(
+        &self,
+        serving: &Serving,
+        mut hangups: Option<UnboundedReceiver<Instruction>>,
+    ) -> Infallible {
         let (is_dev, mut own, mut saved) = (hangups.is_none(), self.own.version.files[0], None);
         let (mut last_read, mut last_tried, mut reason, mut start) = (Some(own), Some(own), None, Ok(()));
-        let first = if is_dev { Occasion::Request } else { Occasion::Start };
-        let mut due = Some((first, Instant::now()));
+        let (mut due, mut is_noted) = (Some((self.first_instruction(is_dev), Instant::now())), false);
         loop {
-            while let Some((occasion, _)) = due.take_if(|(_, at)| *at <= Instant::now()) {
-                last_tried = match occasion {
-                    Occasion::Start => Some(self.own.version.files[0]),
-                    Occasion::Request => self.file_on_disk(),
-                };
+            while let Some((instruction, _)) = due.take_if(|(_, at)| *at <= Instant::now()) {
+                self.note(&instruction);
+                (last_tried, is_noted) = (instruction.file, true);
                 let next_hangup = async { hangups.as_mut()?.recv().await };
                 let outcome = tokio::select! {
-                    outcome = self.apply(occasion, serving) => outcome.map_err(|error| format!("{error:#}")),
-                    Some(()) = next_hangup => {
-                        due = Some((Occasion::Request, Instant::now()));
+                    biased;
+                    Some(next) = next_hangup => {
+                        due = Some((next, Instant::now()));
                         continue;
                     }
+                    outcome = self.apply(&instruction, serving) => outcome.map_err(|error| format!("{error:#}")),
                 };
                 let has_started = self.report.lock().start == Some(Ok(()));
                 if !has_started {
@@ -315,22 +358,27 @@ impl Keeper {
                         if reason.as_ref() != Some(&error) {
                             tracing::error!(%error, "the shapes stay as they were");
                         }
-                        due = (is_dev || !has_started).then(|| (first, Instant::now() + RETRY_INTERVAL));
+                        due = (is_dev || !has_started)
+                            .then(|| (self.first_instruction(is_dev), Instant::now() + RETRY_INTERVAL));
                         Some(error)
                     }
                 };
             }
-            let on_disk = self.file_on_disk();
+            let on_disk = file_at(&self.path);
             let shapes = self.in_force.current();
             let is_in_force = on_disk == Some(shapes.version.files[0]);
             if is_in_force && own != shapes.version.files[0] {
                 own = shapes.version.files[0];
                 self.in_force.confirm();
             }
+            if is_in_force && std::mem::take(&mut is_noted) {
+                _ = fs::remove_file(self.data_dir.join(GIVEN));
+            }
             start = if self.in_force.is_own_file_open() { start } else { Ok(()) };
-            // A file that was refused must still look new at the next start.
+            // At the next start, a file that was refused must still look new, and one that is in doubt must still be so.
+            let is_settled = start.is_ok() && self.in_force.withheld().by_hearsay.is_empty();
             let record = Some(Record { own, in_force: shapes.version.clone() });
-            if start.is_ok() && saved != record && save(&self.data_dir, record.as_ref()).is_ok() {
+            if is_settled && saved != record && save(&self.data_dir.join(RECORD), &record).is_ok() {
                 saved = record;
             }
             let reason = reason.as_deref().filter(|_| on_disk == last_tried);
@@ -341,24 +389,24 @@ impl Keeper {
                     (Some(start.clone()), (!is_in_force).then(|| self.not_in_force(reason)));
             }
             let has_settled = std::mem::replace(&mut last_read, on_disk) == on_disk;
-            let is_requested = match &mut hangups {
-                Some(hangups) => timeout(ROUND, hangups.recv()).await.is_ok(),
-                None if has_settled && on_disk != last_tried => true,
+            let request = match &mut hangups {
+                Some(hangups) => timeout(ROUND, hangups.recv()).await.ok().flatten(),
+                None if has_settled && on_disk != last_tried => {
+                    Some(Instruction::request(&self.path, Given::now(&self.in_force)))
+                }
                 None => {
                     sleep(ROUND).await;
-                    false
+                    None
                 }
             };
-            due = if is_requested { Some((Occasion::Request, Instant::now())) } else { due };
+            due = request.map(|it| (it, Instant::now())).or(due);
         }
     }
 
-    /// Puts in force the file as it was at the start, or as it is now. While Postgres is down, it waits.
-    async fn apply(&self, occasion: Occasion, serving: &Serving) -> Result<Outcome> {
-        let (new, given) = match occasion {
-            Occasion::Start => (self.own.clone(), self.started),
-            Occasion::Request => (Arc::new(load(&self.path)?), Given::now(&self.in_force)),
-        };
+    /// Puts the file in force. While Postgres is down, it waits.
+    async fn apply(&self, instruction: &Instruction, serving: &Serving) -> Result<Outcome> {
+        let Instruction { occasion, given, .. } = *instruction;
+        let new = instruction.shapes.clone().map_err(anyhow::Error::msg)?;
         check_limits(&new.file, self.heartbeat)?;
         let mut has_warned = self.report.lock().start.is_none();
         loop {
@@ -387,9 +435,22 @@ impl Keeper {
             serve.pass_source(serve.epoch().unwrap_or_default()).await?;
             self.in_force.note_caught_up();
             let (old, catalog) = (self.in_force.current(), serve.catalog());
-            let (version, is_first) =
+            let (mut version, is_first) =
                 (new.replacing(&old, given.number), old.version.text == new.version.text);
+            let is_request = occasion == Occasion::Request;
+            let overruled = if is_request { self.in_force.hearsay() } else { Vec::new() };
+            for hearsay in &overruled {
+                version.number = version.number.max(hearsay.number);
+                version.note_replaced(hearsay);
+            }
+            version.is_repeated = is_request && is_first;
             if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
+                // A request is logged even if it changes nothing, since an earlier one may still be on its way.
+                let is_news = old.version.number < given.number || !overruled.is_empty();
+                if is_request && is_news && catalog.lacks_shapes(&version) {
+                    ingest.change_shapes(version).await?;
+                    continue;
+                }
                 self.in_force.confirm();
                 return Ok(Outcome::InForce);
             } else if is_other_pool(&new.version, &old.version) {
@@ -416,23 +477,19 @@ impl Keeper {
             let may_replace_unknown =
                 version.pool.is_none() && self.is_new() != Some(false) && !catalog.tables.is_empty();
             if replaced.is_some() || may_replace_unknown {
-                let mut refused = self.refused(&new.file, serving).await?;
-                refused.retain(|it| replaced.is_none_or(|old| !new.file.defines_alike(&it.shape, &old.file)));
-                ensure!(
-                    refused.is_empty(),
-                    Vec::from_iter(refused.into_iter().map(|it| it.message)).join("; ")
-                );
+                self.check_changes(new, replaced, &mut Schema::of(serving.clone(), self.text_order)).await?;
             }
             ingest.change_shapes(version).await?;
         }
     }
 
-    /// The log and Postgres can both have lost the version in force, as when a dump is restored beside a new log.
+    /// The log and Postgres can both have lost the version in force, as when a dump is restored beside a new log. A node
+    /// that has run all along knows that it is this deployment's, whatever the database is now.
     async fn keep_logged(&self, (serve, ingest): &Serving) -> Infallible {
         loop {
             let version = self.in_force.current().version.clone();
             if version.number > 0 && serve.catalog().lacks_shapes(&version) {
-                _ = ingest.change_shapes((*version).clone()).await;
+                _ = ingest.change_shapes(ShapesVersion { database: None, ..(*version).clone() }).await;
             }
             sleep(ROUND).await;
         }
@@ -447,7 +504,9 @@ impl Keeper {
             if checked.0 == now.0 && (Instant::now() < due || has_passed && checked.1.ptr_eq(&now.1)) {
                 continue;
             }
-            let Ok(refused) = self.refused(&shapes.file, serving).await else {
+            let Ok(refused) =
+                self.refused(&shapes.file, &mut Schema::of(serving.clone(), self.text_order)).await
+            else {
                 sleep(CHECK_INTERVAL / 4).await;
                 continue;
             };
@@ -461,9 +520,24 @@ impl Keeper {
         }
     }
 
-    async fn refused(&self, file: &ShapesFile, serving: &Serving) -> Result<Vec<check::Finding>> {
-        let findings =
-            check::check(file, &self.rules, &mut Schema::of(serving.clone(), self.text_order)).await?;
+    async fn check_changes(
+        &self,
+        new: &LoadedShapes,
+        old: Option<&LoadedShapes>,
+        schema: &mut Schema<impl Database>,
+    ) -> Result<()> {
+        let mut refused = self.refused(&new.file, schema).await?;
+        refused.retain(|it| old.is_none_or(|old| !new.file.defines_alike(&it.shape, &old.file)));
+        ensure!(refused.is_empty(), Vec::from_iter(refused.into_iter().map(|it| it.message)).join("; "));
+        Ok(())
+    }
+
+    async fn refused(
+        &self,
+        file: &ShapesFile,
+        schema: &mut Schema<impl Database>,
+    ) -> Result<Vec<check::Finding>> {
+        let findings = check::check(file, &self.rules, schema).await?;
         Ok(findings.into_iter().filter(|it| it.verdict == Verdict::Refused).collect())
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod arguments;
 mod check;
+pub mod instructions;
 pub mod keeper;
 mod rls;
 pub mod schema;

@@ -25,6 +25,8 @@ mod relays;
 mod scans;
 mod shape_changes;
 mod shape_deploys;
+mod shape_instructions;
+mod shape_origins;
 mod shape_tools;
 mod snapshots;
 mod streams;

@@ -11,7 +11,7 @@ use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, rows, tight, u
 use crate::{TASKS, options};
 
 /// A cluster that has no node with shapes yet.
-async fn cluster() -> Result<(Postgres, Cluster)> {
+pub async fn cluster() -> Result<(Postgres, Cluster)> {
     let postgres = Postgres::start().await?;
     postgres.execute(TASKS).await?;
     let engine = options(&["--secret", "sixteen-bytes-long", "--peer-secret", "the-secret-of-the-peers"]);
@@ -29,14 +29,14 @@ async fn cluster() -> Result<(Postgres, Cluster)> {
 }
 
 /// A healthy serve node that began with an empty data directory.
-async fn container(cluster: &Cluster, shapes: &str) -> Result<(NamedTempFile, Node)> {
+pub async fn container(cluster: &Cluster, shapes: &str) -> Result<(NamedTempFile, Node)> {
     let (file, flags) = file_of(shapes)?;
     let mut node = cluster.spawn_with("serve", flags)?;
     node.wait_until_healthy().await?;
     Ok((file, node))
 }
 
-async fn serves(engine: &Engine, expected: &[u32]) -> Result<()> {
+pub async fn serves(engine: &Engine, expected: &[u32]) -> Result<()> {
     eventually("the rows", PATIENCE, async || {
         let rows = rows(engine, "mine").await?;
         ensure!(rows == expected, "{rows:?}");
@@ -46,11 +46,11 @@ async fn serves(engine: &Engine, expected: &[u32]) -> Result<()> {
 }
 
 /// The first rows that the node gives, whatever it may give later.
-async fn first_rows(engine: &Engine) -> Result<Vec<u32>> {
+pub async fn first_rows(engine: &Engine) -> Result<Vec<u32>> {
     eventually("rows", PATIENCE, || rows(engine, "mine")).await
 }
 
-async fn is_unhealthy(engine: &Engine, reason: &str) -> Result<()> {
+pub async fn is_unhealthy(engine: &Engine, reason: &str) -> Result<()> {
     eventually(reason, PATIENCE, async || {
         let (status, body) = engine.get("/v1/health").await?;
         assert_ne!(status, 200, "{body}");
@@ -60,13 +60,13 @@ async fn is_unhealthy(engine: &Engine, reason: &str) -> Result<()> {
     .await
 }
 
-async fn stop_once_recorded(engine: &mut Engine) -> Result<()> {
+pub async fn stop_once_recorded(engine: &mut Engine) -> Result<()> {
     let record = engine.data_dir().join("shapes-in-force.json");
     eventually("the record", PATIENCE, async || Ok(fs::metadata(&record)?)).await?;
     engine.stop().await.map(drop)
 }
 
-async fn drop_slots(postgres: &Postgres) -> Result<()> {
+pub async fn drop_slots(postgres: &Postgres) -> Result<()> {
     let drop = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots";
     eventually("no slot", PATIENCE, || postgres.execute(drop)).await
 }
