@@ -27,3 +27,7 @@ A leader reads `pg_locks` two or three times as it begins.
 ## Test
 
 `a_leader_begins_while_a_transaction_that_analyzed_every_table_is_open`, in [`stalls.rs`](../../crates/postgres/tests/source/stalls.rs).
+
+## Second reading
+
+A second model found no call of a former leader that gets past the new wait. A cluster lost nothing when its leaders were killed, paused and cut off, with or without `--poll-catalog`. No run held back a particular call.

@@ -33,3 +33,7 @@ On a busy subscriber, queries with `now()` refetch after an outage of one to two
 ## Tests
 
 The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. Two expected failures there show what is left. Real processes under steady replicated writes also sent no late row after a kill, a pause, and a crash of Postgres during either.
+
+## Second reading
+
+The fix caused two bugs: [a failover could stop `now()` for good](failover-in-a-replicated-import-stops-now-for-good.md), and [an outage began an incarnation for each replicated commit](outage-begins-an-incarnation-for-each-replicated-commit.md).

@@ -25,3 +25,7 @@ A cluster has no such back-pressure, since its leader does not know how far the 
 ## Tests
 
 `nothing_is_dropped_that_the_pacing_reader_has_yet_to_read` and `a_pacing_reader_that_has_stopped_is_not_waited_for`, in [`disk.rs`](../../crates/log/tests/log/disk.rs).
+
+## Second reading
+
+The fix holds only [until the process is killed](kills-during-an-import.md). Every client still ended with the right rows.

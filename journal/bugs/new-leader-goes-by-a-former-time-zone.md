@@ -21,3 +21,7 @@ One more small query at each of the monitor's checks.
 ## Tests
 
 `a_connection_that_began_under_a_former_zone_is_not_believed`, in `handovers.rs` of `postgres`, has the takeover and the join.
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

@@ -21,3 +21,7 @@ One more reconnect for each failure of the spool. While the ingest node's disk s
 ## Test
 
 `streaming_returns_once_the_slot_is_past_what_the_spool_could_not_keep`, in [`stalls.rs`](../../crates/postgres/tests/source/stalls.rs).
+
+## Second reading
+
+A second model read the change, and found no new fault in it.

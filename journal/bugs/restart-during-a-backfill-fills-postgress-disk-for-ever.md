@@ -23,3 +23,7 @@ Every client refetches, even if somebody would have grown the disk a minute late
 ## Tests
 
 `a_transaction_that_fills_postgress_disk_is_not_decoded_again`, in [`stalls.rs`](../../crates/postgres/tests/source/stalls.rs), and `only_a_shortage_that_decoding_causes_costs_the_slot`, in [`stuck.rs`](../../crates/postgres/src/stuck.rs). No test makes a real walsender run out of memory.
+
+## Second reading
+
+A second model had a single process replace its slot twice under steady writes. Live, absent and new clients all ended with the right rows.
