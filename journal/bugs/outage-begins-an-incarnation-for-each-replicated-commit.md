@@ -9,3 +9,11 @@ A single process was down while 3,000 transactions were replicated, and one clie
 ## Cause
 
 The leader asked its own copy of the clock whether it had stopped already. That copy changes only with the database's own commits.
+
+## Fix
+
+It asks the catalog. The script's outage now takes one incarnation and 0.5 s.
+
+## Test
+
+`an_outage_needs_no_incarnation_for_each_replicated_transaction`, in [`subscribers.rs`](../../crates/ingest/tests/ingest/subscribers.rs).

@@ -31,7 +31,7 @@ pub struct Timekeeper {
     /// The newest transaction, with the latest time of any.
     latest: Anchor,
     /// How far earlier leaders had broadcast.
-    pub broadcast: Position,
+    broadcast: Position,
     /// How far the source had come before the last gap's incarnation was named. No other history with that name can
     /// differ up to here, so the many gaps of one long outage need only one incarnation.
     settled: Position,

@@ -55,6 +55,8 @@ pub struct Leader {
     replicated_times: ReplicatedTimes,
     clock: Clock,
     last_local: LocalCommit,
+    /// Readers may have all that is up to here from earlier leaders, if only the first part of the last transaction.
+    inherited: Position,
     netting: Netting,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
@@ -102,6 +104,7 @@ impl Leader {
             replicated_times,
             clock: saved.clock,
             last_local: LocalCommit { time: saved.clock.0.unwrap_or_default(), read_at: Instant::now() },
+            inherited: saved.broadcast.max(saved.anchor.position),
             open: None,
             last_batch: Instant::now(),
             alive: false,
@@ -196,7 +199,7 @@ impl Leader {
                     } else {
                         self.end_incarnation_at_lapse(sent).await?;
                     }
-                    self.begin(anchor, origin);
+                    self.begin(anchor, origin).await?;
                 }
                 SourceEvent::Change(change, written_at) if self.open.is_some() => {
                     self.netting.change(change, written_at)?
@@ -285,14 +288,16 @@ impl Leader {
         Ok(())
     }
 
+    /// `self.clock` cannot tell, since it changes only with the source's own commits.
+    fn has_clock(&self) -> bool {
+        self.netting.catalog().tables.contains_key(&Clock::TABLE)
+    }
+
     /// Has the [clock](crate::clock) stop at a replicated transaction that may have committed long after its last tick.
     async fn end_incarnation_at_lapse(&mut self, next: Anchor) -> Result<(), StepDown> {
-        let after = self.batcher.frontier().max(self.timekeeper.broadcast);
+        let after = self.batcher.frontier().max(self.inherited);
         let is_soon = |sent_at| self.leadership.is_soon_after(self.last_local, sent_at);
-        if self.clock.is_stopped()
-            || next.position <= after
-            || self.timekeeper.last_reading.is_none_or(is_soon)
-        {
+        if !self.has_clock() || next.position <= after || self.timekeeper.last_reading.is_none_or(is_soon) {
             return Ok(());
         }
         // Up to an end that is already named, a leader was there to keep time, and an earlier end would make all its
@@ -314,7 +319,7 @@ impl Leader {
         Ok(session.record_broadcast_limit().await?)
     }
 
-    fn begin(&mut self, anchor: Anchor, origin: Origin) {
+    async fn begin(&mut self, anchor: Anchor, origin: Origin) -> Result<(), StepDown> {
         self.open = (anchor.position > self.batcher.frontier()).then_some((anchor, origin));
         self.acknowledgements.begin(anchor.position, origin);
         self.netting.begin(anchor.position);
@@ -323,10 +328,13 @@ impl Leader {
         if passed > 0 {
             self.netting.begin_incarnation(self.starts[0].after, self.starts[passed - 1].incarnation);
             self.starts.drain(..passed);
-            if origin != Origin::Local {
+            if origin != Origin::Local && self.has_clock() {
+                // A reader that an earlier leader took past here misses the stop, and would wait for ticks for ever.
+                self.leadership.session.emit(Some(CatalogEvent::Joined(Clock::table()))).await?;
                 self.netting.catalog_event(CatalogEvent::Left(Clock::TABLE));
             }
         }
+        Ok(())
     }
 
     async fn commit(&mut self) -> Result<(), StepDown> {

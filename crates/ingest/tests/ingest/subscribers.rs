@@ -1,5 +1,8 @@
 //! A source that applies another database's transactions, which keep their times.
 
+use std::sync::Arc;
+
+use sv_ingest::{Config, Ingester};
 use sv_model::{Arrangement, Clock, CommitTime, Position};
 use sv_ports::{Ingest, SourceEvent};
 use tokio::time::{Instant, sleep};
@@ -201,4 +204,78 @@ async fn known_issue_the_slot_moves_while_a_backlog_of_replicated_transactions_i
         reader.reach(*position).await;
     }
     assert!(world.database.state().slot > applied[0], "the slot has not moved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_needs_no_incarnation_for_each_replicated_transaction() {
+    let (world, leader, reader) = World::running(config()).await;
+    reader.reach(use_clock(&world, &*leader).await).await;
+    drop(leader);
+    sleep(seconds(5)).await;
+    let last = (0..20).map(|_| world.database.apply(seconds(10_005), [])).max().unwrap();
+    let _leader = world.ingester();
+    reader.reach(last).await;
+    let catalogs = Vec::from_iter(reader.seen().transactions.iter().filter_map(|it| it.catalog.clone()));
+    // One is the new leader's, and the other stops the clock.
+    assert!(catalogs.windows(2).filter(|pair| pair[0].lineage != pair[1].lineage).count() <= 2);
+}
+
+/// Fails if the reader's catalog has a clock that no longer ticks.
+async fn assert_no_frozen_clock(reader: &Reader) {
+    sleep(seconds(3)).await;
+    let before = reader.seen().transactions.len();
+    sleep(seconds(3)).await;
+    let seen = reader.seen();
+    let mut changes = seen.transactions[before..].iter().flat_map(|it| &it.changes);
+    let ticks = changes.any(|change| change.table == Clock::TABLE);
+    assert_eq!((seen.starts.len(), ticks), (1, seen.catalog.tables.contains_key(&Clock::TABLE)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_goes_on_after_a_failover_within_a_replicated_transaction() {
+    let (world, leader, reader) = World::running(Config { backlog_bytes: 2000, ..tiny() }).await;
+    reader.reach(use_clock(&world, &*leader).await).await;
+    let (_standby, catalog) = (world.ingester(), reader.seen().catalog.clone());
+    sleep(millis(1500)).await;
+    world.memory.medium().electing = true;
+    let import = world.database.apply(seconds(10_001), (0..2000).map(|key| write("", &format!("{key} a"))));
+    sleep(seconds(3)).await;
+    assert!(!reader.seen().place.unwrap().1.is_whole());
+    drop(leader);
+    world.memory.medium().electing = false;
+    reader.reach(import).await;
+    assert_no_frozen_clock(&reader).await;
+    assert_eq!(reader.seen().catalog.tables[&Clock::TABLE], catalog.tables[&Clock::TABLE]);
+}
+
+/// The reader has heard more from the last leader than its successor has. Returns a row that came late in the outage too.
+async fn fail_over_behind_the_reader() -> (World, Arc<Ingester>, Reader, Position) {
+    let (world, leader, reader) = World::running(config()).await;
+    reader.reach(use_clock(&world, &*leader).await).await;
+    let standby = world.ingester();
+    sleep(millis(1500)).await;
+    world.pause(3);
+    world.memory.medium().electing = true;
+    reader.reach(world.database.apply(seconds(10_001), [write("", "1 a")])).await;
+    drop(leader);
+    sleep(seconds(5)).await;
+    let late = world.database.apply(seconds(10_006), [write("", "2 late")]);
+    world.memory.medium().electing = false;
+    world.resume(3);
+    reader.reach(world.database.commit([])).await;
+    (world, standby, reader, late)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_is_past_where_the_clock_stops_is_not_left_with_a_frozen_one() {
+    let (_world, _leader, reader, _) = fail_over_behind_the_reader().await;
+    assert_no_frozen_clock(&reader).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the clock is stale")]
+async fn known_issue_a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row() {
+    let (_world, _leader, reader, late) = fail_over_behind_the_reader().await;
+    let catalog = reader.transaction(late).await.catalog;
+    assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
 }
