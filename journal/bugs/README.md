@@ -61,8 +61,10 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A tab that took over without tickets dropped its rows](tab-that-takes-over-without-tickets-drops-its-rows.md): `clients/tab-that-takes-over-without-tickets-drops-its-rows`
 - [A hash index let a client's time filters scan the table](hash-index-lets-a-client-scan-the-table.md): `clock/hash-index-lets-a-client-scan-the-table`
 - [A key that changed only its text corrupted a relation with a limit](respelled-key-corrupts-a-limited-relation.md): `clock/respelled-key-corrupts-a-limited-relation`
+- [A crash applied a file that was overtaken](crash-applies-a-file-that-was-overtaken.md): `cluster/crash-applies-a-file-that-was-overtaken`
 - [On a subscriber, a guest got rows from after her access had run out](expired-guest-gets-a-subscribers-later-rows.md): `cluster/expired-permission-admits-replicated-rows`
 - [A new `max_offset_age` made current clients refetch](new-offset-age-makes-current-clients-refetch.md): `cluster/new-offset-age-makes-current-clients-refetch`
+- [A rollback was undone by the change that it followed](rollback-is-undone-by-the-change-that-it-followed.md): `cluster/rollback-is-undone-by-the-change-that-it-followed`
 - [An aggregate's groups ignored their collation](groups-ignore-the-collation.md): `core/groups-ignore-the-collation`
 - [An often updated related row held up the node](often-updated-related-row-holds-up-the-node.md): `core/often-updated-related-row-holds-up-the-node`
 - [A resume over a renewed permission froze the node](resume-over-a-renewed-permission-freezes-the-node.md): `core/resume-over-a-renewed-permission-freezes-the-node`
@@ -151,7 +153,12 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A base backup made new streams connect to Postgres](base-backup-makes-new-streams-connect-to-postgres.md): `upkeep/base-backup-makes-new-streams-connect-to-postgres`
 - [The check against policies failed on a key with a time](check-against-rls-fails-on-a-key-with-a-time.md): `upkeep/check-against-rls-fails-on-a-key-with-a-time`
 - [On a subscriber, a guest got rows from after her access had run out](expired-guest-gets-a-subscribers-later-rows.md): `upkeep/expired-guest-gets-a-subscribers-later-rows`
+- [A moved node brought its shapes along](moved-node-brings-its-shapes-along.md): `upkeep/moved-node-brings-its-shapes-along`
 - [A new leader went by a former time zone](new-leader-goes-by-a-former-time-zone.md): `upkeep/new-leader-goes-by-a-former-time-zone`
+- [A restored dump brought its shapes along](restored-dump-brings-its-shapes-along.md): `upkeep/restored-dump-brings-its-shapes-along`
+- [A standby with a bad file said that it was ready](standby-with-a-bad-file-says-that-it-is-ready.md): `upkeep/standby-with-a-bad-file-says-that-it-is-ready`
+- [A standby's old signal undid a later tightening](standbys-old-signal-undoes-a-later-tightening.md): `upkeep/standbys-old-signal-undoes-a-later-tightening`
+- [A withdrawn file came into force later](withdrawn-file-comes-into-force-later.md): `upkeep/withdrawn-file-comes-into-force-later`
 - [A cancelled write was applied later](cancelled-write-is-applied-later.md): `writes/cancelled-write-is-applied-later`
 - [A damaged write was applied with other values](damaged-write-is-applied-with-other-values.md): `writes/damaged-write-is-applied-with-other-values`
 - [A failover lost a write that Postgres had never acknowledged](failover-loses-a-write-that-postgres-never-acknowledged.md): `writes/failover-loses-a-write-that-postgres-never-acknowledged`
