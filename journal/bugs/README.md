@@ -4,7 +4,7 @@ This page has two lists: [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [t
 
 # The bugs of `e2cbe868`
 
-Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. Of those 192, **109 pass and 83 still fail.** Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
+Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. [Searches of the first fixes](../searches-of-37179653.md) added the 23 in `cluster`, `devices` and `upkeep`. Of those 215, **174 pass and 41 still fail.** Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
 
 ## Fixed, with a script that now passes
 
@@ -183,6 +183,13 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A departed tab's write overwrote later edits](write-of-a-departed-tab-overwrites-later-edits.md): `writes/write-of-a-departed-tab-overwrites-later-edits`
 - [Writes stopped for good after a brief migration](writes-stop-for-good-after-a-brief-migration.md): `writes/writes-stop-for-good-after-a-brief-migration`
 
+## Older known issues that had no script
+
+- [An unsigned handle read its query's past](unsigned-handle-reads-its-querys-past.md): K20
+- [A node beyond its capacity fell behind for ever](node-beyond-its-capacity-falls-behind-for-ever.md): K41, not tried at full size
+- [A node whose clients were late passed its check](late-node-passes-its-check.md): K42 and K85, in part
+- [A PGlite that hung as it loaded stopped the client](hung-pglite-stops-the-client.md): K48, in part
+
 ## Found while fixing those, or by their second readers
 
 Each is fixed unless its file says otherwise. Many were caused by the first fix. Their scripts are not in the repository, which has a test in place of each.
@@ -195,43 +202,63 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A busy table never joined under a short `deadlock_timeout`](busy-table-never-joins-under-a-short-deadlock-timeout.md)
 - [A card that was moved during a search was in no column](card-moved-during-a-search-is-in-no-column.md)
 - [A check of the token spent a refresh token twice](check-of-the-token-spends-a-refresh-token-twice.md)
+- [A denied query came back with the next user's rows](denied-query-comes-back-with-the-next-users-rows.md)
+- [At an upgrade, the doctor listed admitted tables among the withheld ones](doctor-calls-admitted-tables-withheld-at-an-upgrade.md)
+- [The doctor opened a withheld table once the engine's schema was dropped](doctor-forgets-what-was-withheld-with-the-schema.md)
+- [After the publication was lost, the doctor's SQL left every synced table refused](doctor-leaves-synced-tables-out-after-a-lost-publication.md)
+- [An emptied store confirmed a write that was never applied](emptied-store-confirms-a-write-that-was-never-applied.md)
 - [The engine's own time zone hid the server's](engines-own-zone-hides-the-servers.md)
+- [A failover in a replicated import stopped `now()` for good](failover-in-a-replicated-import-stops-now-for-good.md)
 - [A standby that had been taken out of the URL took production's log](formerly-listed-standby-takes-over-the-log.md)
 - [Repeats of a write could fill the API's pool](frozen-api-fills-the-pool.md)
 - [The promotion of a standby with no free connection went unnoticed](full-standbys-promotion-goes-unnoticed.md)
 - [A handler's error was misjudged](handlers-error-is-misjudged.md)
 - [A held checkpoint confirmed the former organization's rows](held-checkpoint-confirms-the-former-organization.md)
+- [An idle serve node took the busy ones out of the load balancer](idle-node-fails-the-busy-ones.md)
+- [The orders of idle private followers had new queries refused](idle-private-orders-refuse-new-queries.md)
 - [The import guessed the server's time zone](import-guesses-the-servers-time-zone.md)
+- [Outside UTC, `import-rls` left out a function whose time has an offset](import-rls-leaves-out-a-time-with-an-offset.md)
 - [An imported function changed a collation](imported-function-changes-a-collation.md)
 - [An imported function lost a collation that ignores case](imported-function-loses-a-collation-that-ignores-case.md)
 - [An imported policy gave every tenant's rows to a token with none](imported-policy-opens-every-tenant-to-a-token-with-none.md)
 - [An imported policy printed `json` as `jsonb`](imported-policy-prints-json-as-jsonb.md)
+- [A kill during a large import makes everybody refetch (open)](kills-during-an-import.md)
 - [Large numbers in JSON are rounded](large-numbers-in-json-are-rounded.md)
+- [A label at the end of an enum makes its groups refetch (open)](last-label-makes-groups-refetch.md)
 - [A seventeenth pool made the cluster forget the first](many-files-in-one-cluster.md)
+- [A mark for `CLUSTER` that is taken back costs a refetch (open)](mark-for-cluster-that-is-taken-back-costs-a-refetch.md)
 - [A tab of the earlier build overtakes a new tab's writes](old-tab-overtakes-a-new-tabs-write.md)
 - [One locked table hides a revocation from PGlite](one-locked-table-hides-a-revocation-from-pglite.md)
 - [One odd text ended a count by text](one-odd-text-ends-a-count-by-text.md)
 - [Ordinary on-demand filters were refused](ordinary-on-demand-filters-are-refused.md)
 - [An organization beside a counter was never noticed](organization-beside-a-counter-is-never-noticed.md)
+- [An outage began an incarnation for each replicated commit](outage-begins-an-incarnation-for-each-replicated-commit.md)
+- [An application's `project_id` got a 400](own-parameter-is-taken-for-a-synonym.md)
 - [Saved rows were shown before anything said whose they were](pglite-answers-with-saved-rows-before-the-token.md)
 - [React showed a ready and empty list](react-shows-a-ready-and-empty-list.md)
 - [A ready join lacked its partners](ready-join-lacks-its-partners.md)
 - [An outbox of format 1 waited for a token with no issuer](released-outbox-is-not-delivered.md)
+- [A write of `e2cbe868` went with any token that is no JWT](released-write-goes-with-any-opaque-token.md)
 - [A renewed opaque token erased the saved rows in an outage](renewed-token-erases-saved-rows-in-an-outage.md)
+- [A returning user's new stream of subsets was told to refetch](returning-users-first-subset-refetches.md)
 - [A second tab on PGlite lost saved writes](second-tab-on-pglite-loses-saved-writes.md)
 - [A server's rows outlasted a change of `user`](server-rendered-rows-outlast-a-change-of-user.md)
 - [SIGHUP killed a node that takes no clients](sighup-kills-a-node-that-takes-no-clients.md)
+- [`SIGHUP` killed a node with no shapes](sighup-kills-a-node-with-no-shapes.md)
 - [A sign-out shut the next client out of PGlite](sign-out-shuts-the-next-client-out-of-pglite.md)
+- [A first sync of busy rows may never end if its pages outlast its tokens](slow-first-sync-lapses-for-ever.md)
 - [A slow refetch ended every effect](slow-refetch-ends-effects.md)
 - [A node that was cut off undid a later tightening](slow-start-undoes-a-later-tightening.md)
 - [Queries were live while the stream from Postgres fell behind](slow-stream-from-postgres-is-called-live.md)
 - [A staging cluster of three nodes took production's log](staging-cluster-takes-over-the-log.md)
 - [A standby brought back the file of its start](standby-brings-back-the-file-of-its-start.md)
 - [A subquery that combined a column with itself was served](subquery-that-combines-a-column-with-itself-is-served.md)
+- [A subscriber's slot waits for the whole backlog of an outage (open)](subscribers-slot-waits-for-the-whole-backlog.md)
 - [A tab showed the rows of another tab's organization](tabs-of-one-user-share-another-organizations-rows.md)
 - [Two tabs that could not save kept each other trying](tabs-spin-while-the-store-is-full.md)
 - [The test of a new child raced the monitor](test-of-a-new-child-raced-the-monitor.md)
 - [A token with a time in it kept a slow query from loading](token-with-a-time-in-it-starves-a-slow-query.md)
+- [A standby kept leaving the only NATS server that was up](two-nats-servers-lost.md)
 - [The upgrade of a busy subscriber's cluster made everybody refetch](upgrade-of-a-subscriber-ends-the-epoch.md)
 - [A file in force with a capital M stopped an upgrade](upgrade-with-months-in-force-serves-no-shape.md)
 - [A write that was made during a switch took the new organization](write-during-a-switch-takes-the-new-organization.md)
