@@ -384,6 +384,7 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - Seed 7087 of the simulation says `Unrepeatable`, alone among 400. As far as it was traced, its checker is wrong: a channel's checkpoint renews the handle, and `compare` files the earlier events under the new one. It is not mended.
 - The independent checker of a cluster failed in five of nine runs, each time for needless refetches or refusals that are listed as open. It found no wrong state.
 - The conventions test failed on a link in a comment, which made a circle of imports.
+- At `fa2ce820`, `nor_do_restores_or_a_migration_with_the_triggers_off` in the campaign's `short_round.rs` failed, while the reviews' scripts ran on the same cores. It had passed on an earlier commit. It is not traced.
 - `related/hidden-related-rows-put-the-node-out-of-service` failed on a debug build, and passed once on a release build. It is still counted as open.
 
 # The bugs found earlier
