@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 pub use self::connection::Carrier;
-use self::connection::Connection;
+use self::connection::{Connection, InternalError};
 use crate::{Client, Event, Micros, Nodes, Position, now};
 
 /// One and a half times the default heartbeat, for a node that has not yet named its own.
@@ -222,7 +222,10 @@ impl Channel {
             json!({ "type": "open", "cursor": cursor, "cursor_check": self.cursor_check, "shapes": shapes });
         let opening = Connection::open(&self.nodes, node, self.carrier, &open);
         let (mut silence, mut heard_at) = (FIRST_SILENCE, Instant::now());
-        let mut connection = timeout(silence, opening).await.context("no answer")??;
+        let mut connection = match timeout(silence, opening).await.context("no answer")? {
+            Err(error) if error.is::<InternalError>() => return self.breach(&error.to_string()),
+            outcome => outcome?,
+        };
         let mut fidget_at = Instant::now() + Duration::from_millis(rand::random_range(20..2000));
         while !is_done(self) && !self.shapes.is_empty() {
             let is_restless = self.is_restless;

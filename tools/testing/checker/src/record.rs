@@ -100,6 +100,9 @@ pub struct Disturbance {
     pub from: Micros,
     pub until: Micros,
     pub refetches: Refetches,
+    /// How often it may make one client refetch for one reason, if that is known.
+    #[serde(default)]
+    pub most_refetches: Option<usize>,
     /// How much longer than usual a change may take. Without this, any delay is excused.
     #[serde(default)]
     pub allowance: Option<Micros>,
@@ -117,7 +120,8 @@ pub struct Disturbance {
     pub standby: Option<String>,
 }
 
-/// Who may be told to refetch because of a disturbance, unless they have been served since it ended.
+/// Who may be told to refetch because of a disturbance, unless they have been served since it ended. Each
+/// kind allows only the reasons that docs/protocol.md gives for it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Refetches {
     #[default]
@@ -130,6 +134,11 @@ pub enum Refetches {
     Served,
     /// Those that held a provisional offset, if it began an incarnation. Nothing bounds the position of their rows.
     Provisional,
+    /// Everybody, because the engine could not continue its log.
+    Epoch,
+    /// Those that need history of which every copy was lost.
+    Retention,
+    /// Everybody, for any reason.
     All,
 }
 

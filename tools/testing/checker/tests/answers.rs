@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 use sv_checker::{
-    Capture, Disturbance, Event, History, Kind, Limits, Micros, Position, Query, Record, Refetches, Subset,
-    judge,
+    Capture, Disturbance, Event, History, Kind, Limits, Micros, NOTE, Position, Query, Record, Refetches,
+    Subset, judge, prepare_notes,
 };
 use sv_testbed::Postgres;
 
@@ -194,6 +194,7 @@ async fn only_a_failure_excuses_a_refusal_or_a_slow_first_sync() -> Result<()> {
         ([vec![response(at, 503)], synced(at + 1)].concat(), Some(migration.clone()), &[Kind::Refused]),
         ([vec![response(at, 503)], synced(at + 1)].concat(), Some(failure(at - 2, at - 1)), &[Kind::Refused]),
         ([vec![response(at, 503)], synced(later)].concat(), Some(failure(at, at + SECOND)), &[]),
+        ([vec![response(at, 500)], synced(at + 1)].concat(), Some(failure(at, later)), &[Kind::Refused]),
         ([lost(at), synced(later)].concat(), None, &[Kind::Late]),
         ([lost(at), synced(later)].concat(), Some(migration), &[Kind::Late]),
         ([lost(at), lost(later)].concat(), None, &[Kind::Late]),
@@ -222,6 +223,113 @@ async fn only_the_standby_of_the_moment_may_answer_503() -> Result<()> {
     for (index, (status, disturbances, expected)) in cases.into_iter().enumerate() {
         let events = [vec![response(at, status)], first_sync(at + 1, &history, COMMITS)].concat();
         let record = record(&[&history], events, disturbances);
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}
+
+fn refetch(at: Micros, reason: &str) -> Events {
+    let mut refusal = exchange(at, 409, "1_0", "");
+    refusal["refusal"] = json!(r#"[{"headers":{"control":"must-refetch"}}]"#);
+    refusal["headers"]["content-type"] = json!("application/json");
+    refusal["headers"]["sharedview-refetch-reason"] = json!(reason);
+    vec![(at, Event::Response(serde_json::from_value(refusal).unwrap())), (at, Event::Refetch)]
+}
+
+#[tokio::test]
+async fn a_disturbance_excuses_only_its_own_reasons_and_only_so_often() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let (at, needless) = (history.ended_at, &[Kind::NeedlessRefetch][..]);
+    let migration = || Refetches::Reading("tasks".to_owned());
+    let cases = [
+        (vec![migration()], &["schema"][..], &[][..]),
+        (vec![migration()], &["epoch"], needless),
+        (vec![migration()], &["schema", "schema"], needless),
+        (vec![migration(), migration()], &["schema", "schema"], &[]),
+        (vec![Refetches::Epoch], &["restored", "epoch"], &[]),
+        (vec![Refetches::Epoch], &["epoch", "epoch"], needless),
+        (vec![Refetches::Epoch], &["retention"], needless),
+        (vec![Refetches::Served], &["unknown_handle"], needless),
+        (vec![Refetches::Retention], &["schema"], needless),
+    ];
+    for (causes, reasons, expected) in cases {
+        let session = |reason: &&str| [first_sync(at, &history, COMMITS), refetch(at, reason)].concat();
+        let once = |refetches| Disturbance { refetches, most_refetches: Some(1), ..failure(at, at + SECOND) };
+        let disturbances = causes.into_iter().map(once).collect();
+        let record = record(&[&history], reasons.iter().flat_map(session).collect(), disturbances);
+        assert_eq!(kinds(&postgres, &record).await?, expected, "{reasons:?} after {:?}", record.disturbances);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_refetch_is_judged_by_when_the_client_was_given_its_place() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let (at, later, needless) =
+        (history.ended_at, history.ended_at + 2 * SECOND, &[Kind::NeedlessRefetch][..]);
+    // The start that the first 409 names ends with its epoch, while the subset is being read.
+    let slow_subset = |refetched_at| {
+        let metadata = json!({"position": history.end().to_string()});
+        let subset = Event::Subset {
+            subset: Subset { predicate: "id = 2".into(), ..Subset::default() }.into(),
+            exchange: serde_json::from_value(exchange(refetched_at, 200, "now", "1_sTOKEN")).unwrap(),
+            reply: json!({"metadata": metadata, "data": [row(2, 0)]}).to_string(),
+            is_adopted: true,
+        };
+        let first = [first_sync(at, &history, COMMITS), refetch(refetched_at, "restored")].concat();
+        [first, vec![(later, subset)], refetch(later, "epoch")].concat()
+    };
+    // It has been sent a page of its catch-up since the history was lost.
+    let page = |messages: Value, reason| {
+        let page = vec![(later, Event::Messages(messages.to_string()))];
+        [first_sync(at, &history, COMMITS), page, refetch(later, reason)].concat()
+    };
+    let cases = [
+        (slow_subset(at), Refetches::Epoch, &[][..]),
+        (slow_subset(later), Refetches::Epoch, needless),
+        (page(json!([]), "retention"), Refetches::Retention, &[]),
+        (page(json!([up_to_date(history.end())]), "retention"), Refetches::Retention, needless),
+        (page(json!([]), "epoch"), Refetches::Epoch, needless),
+    ];
+    for (index, (events, refetches, expected)) in cases.into_iter().enumerate() {
+        let record = record(&[&history], events, vec![Disturbance { refetches, ..failure(at, at + SECOND) }]);
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_400_is_judged_in_the_history_of_its_moment() -> Result<()> {
+    let (postgres, query) = (Postgres::start().await?, Query::new("app.tickets", "title = 'a'"));
+    let source = postgres.connect().await?;
+    let schema = "CREATE TABLE other (id int PRIMARY KEY);
+        CREATE SCHEMA app; CREATE TABLE app.tickets (id int PRIMARY KEY, title text)";
+    source.batch_execute(schema).await?;
+    prepare_notes(&source, std::slice::from_ref(&query)).await?;
+    let history_of = async |sql: &str| {
+        let capture = Capture::begin(&postgres.url()).await?;
+        source.batch_execute(&format!("{sql}; {NOTE}")).await?;
+        capture.finish(&postgres.url()).await
+    };
+    let valid = history_of("SELECT 1").await?;
+    let invalid = history_of("ALTER TABLE app.tickets RENAME title TO name").await?;
+    let repaired = history_of("ALTER TABLE app.tickets RENAME name TO title");
+    let repaired = repaired.await?;
+    let later = repaired.ended_at + 60 * SECOND;
+    let cases = [
+        (vec![&valid, &invalid], later, &[][..]),
+        (vec![&valid, &invalid, &repaired], invalid.ended_at, &[]),
+        (vec![&valid, &invalid, &repaired], later, &[Kind::Protocol]),
+        (vec![&valid], later, &[Kind::Protocol]),
+    ];
+    for (index, (histories, at, expected)) in cases.into_iter().enumerate() {
+        // Only the first history has a result at this position, and it never had the migration.
+        let synced = Event::Messages(json!([up_to_date(invalid.end())]).to_string());
+        let events = vec![response(valid.began_at, 200), (valid.began_at, synced), response(at, 400)];
+        let mut record = record(&histories, events, Vec::new());
+        record.clients.get_mut("one").unwrap()[0].1 = Event::Start(query.clone());
         assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
     }
     Ok(())

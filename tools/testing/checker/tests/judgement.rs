@@ -230,6 +230,18 @@ async fn clients_are_compared_with_each_other() -> Result<()> {
     deliveries[3].swap(0, 1);
     assert_eq!(kinds(&postgres, &with_second_client(&deliveries)).await?, [Kind::Unrepeatable]);
 
+    // A channel names a new handle only after it has changed over to it, but then its order holds.
+    for (renewed_at, expected) in [(3, &[Kind::Unrepeatable][..]), (4, &[])] {
+        let mut both = with_second_client(&deliveries);
+        for (name, index) in [("one", 2), ("two", renewed_at)] {
+            both.clients
+                .get_mut(name)
+                .unwrap()
+                .insert(index, (history.began_at, Event::Joined("new".into())));
+        }
+        assert_eq!(kinds(&postgres, &both).await?, expected);
+    }
+
     // The second client's first sync is at the start, though it asked after the first had reached the end.
     let mut both = with_second_client(&right_answer(&history));
     for (name, delay) in [("one", 0), ("two", 1)] {

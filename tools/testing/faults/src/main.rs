@@ -2,6 +2,7 @@
 
 mod articles;
 mod cards;
+mod crashes;
 mod disk;
 mod documents;
 mod everyday;

@@ -341,21 +341,8 @@ impl Episode {
         self.faults.iter().all(|fault| fault.is_free())
     }
 
-    /// The tables on which every shape may refetch. Without event triggers, any migration of a table may cost that.
-    pub fn migrated_tables(&self, role: Role) -> Vec<&'static str> {
-        let tables = self.faults.iter().flat_map(|fault| match fault {
-            Fault::MigrationStorm => {
-                vec!["app.tickets", "app.members", "app.events", "app.boards", "articles", "cards"]
-            }
-            Fault::Everyday(operation) if role == Role::Owner => operation.tables(),
-            Fault::HarmlessMigration if role == Role::Owner => vec!["projects", "team_projects", "tasks"],
-            _ => Vec::new(),
-        });
-        tables.collect()
-    }
-
     /// Whether Postgres restarts, or no ingester is left that remembers the last broadcast.
-    pub fn begins_an_incarnation(&self) -> bool {
+    fn begins_an_incarnation(&self) -> bool {
         use {Down::*, Fault::*};
         self.faults.iter().any(|fault| {
             matches!(
@@ -387,32 +374,45 @@ impl Episode {
             .all(|fault| matches!(fault, Kill(Node::Store(_)) | Outage(Nats | Stores | StoresAndNats)))
     }
 
-    /// Only the loss of history excuses a refetch: the source's, a table's, or both copies in the store
-    /// once the saved log has moved on. It keeps more than a round, unless the nodes inherit a tighter bound.
-    pub fn refetches(&self) -> Refetches {
+    /// Who may refetch, and how often for one reason, if that is known. Only the loss of history excuses a refetch: the
+    /// source's, a table's, or both copies in the store once the saved log has moved on. It keeps more than a round,
+    /// unless the nodes inherit a tighter bound.
+    pub fn refetches(&self, role: Role) -> Vec<(Refetches, Option<usize>)> {
         use {Fault::*, Restored::*};
-        let breaks_history = self.faults.iter().any(|fault| {
-            matches!(
-                fault,
-                DropSlot
-                    | Failover
-                    | Promote(Promotion::Behind)
-                    | Restore(Alone | Unsaved)
-                    | UnannouncedMigration(_)
-            )
-        });
+        let readers = |tables: &[&str], most| {
+            tables.iter().map(|&table| (Refetches::Reading(table.to_owned()), most)).collect::<Vec<_>>()
+        };
+        // Each other failure may cut a new epoch short.
+        let epochs = Some(self.faults.iter().filter(|fault| !fault.is_free()).count());
+        let of_fault = |fault: &Fault| match *fault {
+            DropSlot | Failover | Promote(Promotion::Behind) | Restore(Alone | Unsaved) => {
+                vec![(Refetches::Epoch, epochs)]
+            }
+            Restore(Everything) => vec![(Refetches::Served, epochs)],
+            // docs/postgres.md says that every client refetches, unless the engine has no event triggers to rely on.
+            UnannouncedMigration(_) if role != Role::Owner => vec![(Refetches::Epoch, epochs)],
+            RewritingMigration(table) | UnannouncedMigration(table) => readers(&[table], Some(1)),
+            MigrationStorm => readers(
+                &["app.tickets", "app.members", "app.events", "app.boards", "articles", "cards"],
+                None,
+            ),
+            // Without event triggers, any migration of a table may make all of its shapes refetch.
+            HarmlessMigration if role == Role::Owner => {
+                readers(&["projects", "team_projects", "tasks"], Some(1))
+            }
+            Everyday(operation) => {
+                let tables = if role == Role::Owner { operation.tables() } else { Vec::new() };
+                let most = operation.most_refetches();
+                [readers(&tables, most), vec![(operation.refetches.clone(), most)]].concat()
+            }
+            _ => Vec::new(),
+        };
+        let mut all: Vec<_> = self.faults.iter().flat_map(of_fault).collect();
         let is_trimmed = std::env::vars().any(|(name, _)| name.starts_with("SHAREDVIEW_REPLAY_"));
         let copies_lost = self.faults.iter().filter(|fault| fault.loses_a_copy()).count();
-        if breaks_history || (is_trimmed && copies_lost > 1) {
-            return Refetches::All;
-        }
-        let some = self.faults.iter().find_map(|fault| match fault {
-            RewritingMigration(table) => Some(Refetches::Reading((*table).to_owned())),
-            Everyday(operation) => Some(operation.refetches.clone()),
-            Restore(Everything) => Some(Refetches::Served),
-            _ => None,
-        });
-        some.unwrap_or_default()
+        all.extend((is_trimmed && copies_lost > 1).then_some((Refetches::Retention, Some(1))));
+        all.extend(self.begins_an_incarnation().then_some((Refetches::Provisional, None)));
+        all
     }
 }
 
@@ -468,4 +468,17 @@ fn what_is_no_failure_excuses_no_delay_and_no_refusal() {
         (Some(Duration::from_secs(1)), false)
     );
     assert_eq!(episode(&[operation("role_timeouts")]).allowance(false), Some(Duration::from_secs(1)));
+}
+
+#[test]
+fn a_migration_excuses_everybody_only_where_the_manual_says_so() {
+    let refetches = |fault, role| Episode { faults: vec![fault], duration: Duration::ZERO }.refetches(role);
+    let readers = [(Refetches::Reading("tasks".to_owned()), Some(1))];
+    assert_eq!(refetches(Fault::RewritingMigration("tasks"), Role::Superuser), readers);
+    assert_eq!(refetches(Fault::UnannouncedMigration("tasks"), Role::Owner), readers);
+    assert_eq!(
+        refetches(Fault::UnannouncedMigration("tasks"), Role::Superuser),
+        [(Refetches::Epoch, Some(1))]
+    );
+    assert_eq!(refetches(Fault::HarmlessMigration, Role::Superuser), []);
 }

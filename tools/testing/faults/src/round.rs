@@ -8,18 +8,18 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use sv_checker::{
     Clients, Disturbance, Entry, Event, Kind, Limits, Micros, Nodes, Position, Query, Record, Recorder,
-    Refetches, Report, Violation, judge, now,
+    Report, Violation, judge, now,
 };
 use sv_testbed::{Engine, Postgres};
 use tokio::time::{sleep, timeout};
 
-use crate::everyday;
 use crate::health::HealthWatch;
 use crate::plan::{Episode, Fault, NODES, Node};
 use crate::role::{ROLE, Role};
 use crate::timetable::Timetable;
 use crate::workload::Workload;
 use crate::world::{World, postgres_options};
+use crate::{crashes, everyday};
 
 /// The time allowed from the healing of the faults until every node is healthy, every shard has its copies, and the
 /// clients are current.
@@ -76,6 +76,7 @@ pub async fn run(
 pub async fn judge_folder(folder: &Path, limits: Limits) -> Result<Report> {
     let (oracle, record) = (Postgres::start_with(postgres_options()?).await?, Record::read(folder)?);
     let mut report = judge(&record, &oracle.url(), limits).await?;
+    report.violations.extend(crashes::panics_in(folder)?);
     for (at, event) in record.clients.values().flatten() {
         if let Event::Response(exchange) = event
             && exchange.refusal.contains(ROLE)
@@ -216,17 +217,15 @@ impl Round {
             what,
             from,
             until,
-            refetches: episode.refetches(),
             allowance: allowance.map(|allowance| allowance.as_micros() as u64),
             only_channels_are_timed,
             is_routine: allowance.is_some() && episode.is_routine(),
             starts: self.world.cluster.nodes().flat_map(|node| take_starts(node)).collect(),
-            standby: None,
+            ..Disturbance::default()
         };
-        let tables = episode.migrated_tables(self.world.role).into_iter();
-        let provisional = episode.begins_an_incarnation().then_some(Refetches::Provisional);
-        for refetches in tables.map(|table| Refetches::Reading(table.to_owned())).chain(provisional) {
-            self.world.recorder.write(&Entry::Disturbance(Disturbance { refetches, ..disturbance.clone() }));
+        for (refetches, most_refetches) in episode.refetches(self.world.role) {
+            let excuse = Disturbance { refetches, most_refetches, ..disturbance.clone() };
+            self.world.recorder.write(&Entry::Disturbance(excuse));
         }
         self.world.recorder.write(&Entry::Disturbance(disturbance));
         self.health.conditions.is_calm.store(recovered, Relaxed);
@@ -255,11 +254,13 @@ impl Round {
     }
 
     /// Restarts the nodes that have exited, as a supervisor would. An exit is a violation unless the node's disk
-    /// had failed.
+    /// had failed, and the node chose to exit.
     fn restart_the_dead(&mut self, faults: &[Fault]) -> Result<()> {
         for node in NODES {
             let Some(status) = self.world.node(node).exit_status() else { continue };
-            if !faults.contains(&Fault::FullDisk(node)) && !faults.contains(&Fault::CorruptDisk(node)) {
+            let has_bad_disk =
+                faults.contains(&Fault::FullDisk(node)) || faults.contains(&Fault::CorruptDisk(node));
+            if !has_bad_disk || !crashes::is_orderly(status) {
                 let log = self.world.node(node).log();
                 let detail = format!(
                     "{node:?} ended with {status}: {:?}",

@@ -29,7 +29,7 @@ const CARD_EVERY: Duration = Duration::from_millis(15);
 const ACCESS_EVERY: Duration = Duration::from_millis(700);
 const STREAMED_EVERY: Duration = Duration::from_secs(5);
 const ARTICLE_EVERY: Duration = Duration::from_millis(50);
-const APPLICATION_WRITERS: u32 = 4;
+pub const APPLICATION_WRITERS: u32 = 4;
 const APPLICATION_WRITE_EVERY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, clap::Args)]

@@ -183,8 +183,9 @@ impl ChannelClient {
         let mut members: Vec<_> = self.shapes.values_mut().filter(|shape| shape.member.is_some()).collect();
         for Shape { client, member, held } in &mut members {
             let context = format!("client {} of {:?} at {:?}", client.number, client.shape, client.offset);
+            let handles = [client.offset.as_ref().expect("it has synced").handle, member.expect("it is one")];
             client
-                .take_changes(member.expect("it is one"), &std::mem::take(held), position, witness)
+                .take_changes(handles, &std::mem::take(held), position, witness)
                 .map_err(|violation| format!("{violation}; at a checkpoint, for {context}"))?;
             client.report();
             self.cursor.clone_from(&client.offset);

@@ -212,7 +212,7 @@ impl Client {
                 let changes = events
                     .iter()
                     .map(|event| Change::of(event, |row| self.query.read(event.relation.0.into(), row)));
-                self.take_changes(handle, &Vec::from_iter(changes), through, witness)
+                self.take_changes([handle; 2], &Vec::from_iter(changes), through, witness)
             }
         }
     }
@@ -224,9 +224,10 @@ impl Client {
         Ok(())
     }
 
+    /// The events are in the order of `former` up to some transaction, and then in that of `handle`.
     pub fn take_changes(
         &mut self,
-        handle: Handle,
+        [former, handle]: [Handle; 2],
         events: &[Change],
         through: Position,
         witness: Option<Witness>,
@@ -245,15 +246,15 @@ impl Client {
         {
             origins.extend(self.offset.clone().map(|offset| (offset, self.rows.clone())));
         }
-        self.compare(handle, events)
+        self.compare([former, handle], events)
     }
 
-    fn compare(&self, handle: Handle, events: &[Change]) -> Result<(), String> {
+    fn compare(&self, handles: [Handle; 2], events: &[Change]) -> Result<(), String> {
         let message = |it: &Change| (it.operation, it.after.or(it.before).expect("it has been applied").0);
         for transaction in events.chunk_by(|a, b| a.position == b.position) {
             let (at, messages) =
                 ((transaction[0].position, transaction[0].xid), transaction.iter().map(message));
-            self.audience.lock().transcripts.transaction(handle, at, messages.collect())?;
+            self.audience.lock().transcripts.transaction(handles, at, messages.collect())?;
         }
         Ok(())
     }

@@ -31,13 +31,24 @@ fn stream(Handle { identity, incarnation, paths, .. }: Handle) -> Stream {
 }
 
 impl Transcripts {
+    /// The two handles are the same, except on a channel. That changes over to other access paths between any two
+    /// transactions, and names the new handle only at a later checkpoint.
     pub fn transaction(
         &mut self,
-        handle: Handle,
+        handles: [Handle; 2],
         (at, xid): (Position, Xid),
         sent: Vec<Message>,
     ) -> Result<(), String> {
-        match self.transactions.entry((stream(handle), at, xid)) {
+        let [former, latest] = handles.map(|handle| (stream(handle), at, xid));
+        if handles[0].paths != handles[1].paths {
+            return match [former, latest].map(|key| self.transactions.get(&key)) {
+                [Some(old), Some(new)] if sent != *old && sent != *new => {
+                    Err(format!("Unrepeatable: {at} came as {old:?} and as {new:?}, and now as {sent:?}"))
+                }
+                _ => Ok(()),
+            };
+        }
+        match self.transactions.entry(latest) {
             Entry::Vacant(first) => _ = first.insert(sent),
             Entry::Occupied(first) if *first.get() == sent => {
                 counter!("simulation_transactions_compared").increment((sent.len() > 1).into());
@@ -63,4 +74,32 @@ impl Transcripts {
         }
         Err(format!("Unrepeatable: a page at {at} came as {first:?}, and now as {ids:?}"))
     }
+}
+
+#[test]
+fn before_a_channel_names_a_new_handle_a_transaction_may_be_in_either_order() {
+    let (epoch, incarnation, since) = Default::default();
+    let (identity, table) = (sv_serve::Identity { epoch, query: 0, version: 0, since }, sv_model::TableId(1));
+    let [old, new] = [1, 2].map(|paths| Handle {
+        identity,
+        incarnation,
+        table,
+        salt: 0,
+        paths,
+        takes_upserts: false,
+        seal: None,
+    });
+    let mut transcripts = Transcripts::default();
+    let mut fits = |handles, ids: [i64; 3]| {
+        transcripts
+            .transaction(handles, (Position(8), 1), ids.map(|id| (Operation::Insert, id)).into())
+            .is_ok()
+    };
+    assert!(fits([old, old], [1, 2, 3]));
+    assert!(fits([old, new], [1, 2, 3]));
+    // That said nothing about the new handle's order.
+    assert!(fits([new, new], [3, 2, 1]));
+    assert!(fits([old, new], [1, 2, 3]) && fits([old, new], [3, 2, 1]));
+    assert!(!fits([old, new], [2, 1, 3]));
+    assert!(!fits([new, new], [1, 2, 3]) && !fits([old, old], [3, 2, 1]));
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use futures::{SinkExt, TryStreamExt};
 use serde_json::Value;
 use tokio::net::TcpStream;
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream, connect_async_with_config};
 
 use crate::Nodes;
@@ -21,11 +21,21 @@ pub(super) enum Connection {
     Events { response: Box<reqwest::Response>, body: Box<Body>, text: Vec<u8>, read: usize },
 }
 
+/// A node has answered 500, which no failure explains.
+#[derive(Debug, thiserror::Error)]
+#[error("a channel was refused with a 500")]
+pub(super) struct InternalError;
+
 impl Connection {
     pub async fn open(nodes: &Nodes, node: &str, carrier: Carrier, open: &Value) -> Result<Self> {
         let url = format!("{node}/v1/channel");
         let Carrier::Post { gzip } = carrier else {
-            let (socket, _) = connect_async_with_config(url.replacen("http", "ws", 1), None, true).await?;
+            let outcome = connect_async_with_config(url.replacen("http", "ws", 1), None, true).await;
+            ensure!(
+                !matches!(&outcome, Err(Error::Http(response)) if response.status() == 500),
+                InternalError
+            );
+            let (socket, _) = outcome?;
             let mut connection = Self::Socket(Box::new(socket));
             connection.send(open).await?;
             return Ok(connection);
@@ -33,6 +43,7 @@ impl Connection {
         let encoding = if gzip { "gzip" } else { "identity" };
         let request = nodes.http.post(url).header("accept-encoding", encoding).body(format!("{open}\n"));
         let response = Box::new(request.send().await?);
+        ensure!(response.status() != 500, InternalError);
         ensure!(response.status() == 200, "status {}", response.status());
         let body = Box::new(Body::new(response.headers().contains_key("content-encoding")));
         Ok(Self::Events { response, body, text: Vec::new(), read: 0 })

@@ -3,6 +3,7 @@
 mod far_behind;
 mod held;
 mod protocol;
+mod refetches;
 mod refusals;
 mod report;
 mod staleness;
@@ -12,19 +13,19 @@ mod timing;
 mod totals;
 
 use std::collections::{HashMap, HashSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
 use self::held::Held;
+use self::refetches::{Place, Spent};
 pub use self::report::{Kind, Report, Violation};
 use self::stream::{Message, Stream, Verdict, require};
 use self::subsets::Results;
 use self::timing::calm_time;
 use crate::oracle::{self, Step};
-use crate::{Disturbance, Event, Micros, Query, Record, Refetches, Subset};
+use crate::{Disturbance, Event, Micros, Query, Record, Subset};
 
 const THREADS: usize = 8;
 
@@ -148,6 +149,8 @@ struct Reading<'a> {
     received: Vec<(Micros, &'a Step)>,
     orders: Vec<(&'a Step, Arc<str>, u64)>,
     live_since: Option<Micros>,
+    /// How many events came before its first violation.
+    right_events: usize,
     /// Whether it ended with a refetch that is allowed because the client was too far behind.
     was_far_behind: bool,
     held: Held,
@@ -163,7 +166,7 @@ impl<'a> Case<'a> {
             _ => None,
         };
         let absences: Vec<_> = events.iter().filter_map(away).collect();
-        let (mut began_at, mut history) = (events[0].0, 0);
+        let (mut began_at, mut history, mut spent) = (events[0].0, 0, Spent::default());
         report.violations.extend(self.needless_refusal(events));
         while let Some(session) = sessions.next() {
             let (ended_at, ending) = session[session.len() - 1];
@@ -173,28 +176,30 @@ impl<'a> Case<'a> {
                 self.best_reading(session, is_last && !matches!(ending, Event::Refetch), &mut history);
             let first_sync = self.judge_first_sync(session, (began_at, reading.live_since), &absences);
             report.violations.extend(self.violation(first_sync, session));
-            began_at = *ended_at;
             self.judge_latency(&reading, session, &mut report);
             report.violations.extend(self.violation(self.judge_orders(&reading, orders), session));
-            let last_commit = reading.received.last().map(|(_, step)| step.committed_at);
-            report.merge(reading.report);
             if matches!(ending, Event::Refetch) {
                 report.refetches += 1;
-                let last_heard = session.iter().rfind(|(_, event)| matches!(event, Event::Messages(_)));
-                let heard_at = last_heard.unwrap_or(&session[0]).0;
-                let earliest = if is_slow { last_commit.unwrap_or(session[0].0) } else { heard_at };
-                let is_explained =
-                    reading.was_far_behind || self.explains_refetch(earliest..=heard_at, *ended_at);
-                let was_provisional = !is_explained && self.explains_provisional_refetch(session);
-                report.provisional_refetches += usize::from(was_provisional);
-                let verdict = match (is_explained || was_provisional, is_last) {
-                    (false, _) => Err((Kind::NeedlessRefetch, "nothing had lost its history".to_owned())),
-                    (true, true) => Err((Kind::NoRecovery, "it ended with a refetch".to_owned())),
-                    (true, false) => Ok(()),
+                let mut verdict = match reading.was_far_behind {
+                    true => Ok(()),
+                    false => self.excuse_refetch(
+                        session,
+                        Place::of(session, began_at, &reading, is_slow),
+                        &mut spent,
+                    ),
                 };
+                if verdict.is_err() && self.explains_provisional_refetch(session) {
+                    report.provisional_refetches += 1;
+                    verdict = Ok(());
+                }
+                if is_last {
+                    verdict = verdict.and(Err((Kind::NoRecovery, "it ended with a refetch".to_owned())));
+                }
                 report.far_behind += usize::from(reading.was_far_behind);
                 report.violations.extend(self.violation(verdict, session));
             }
+            report.merge(reading.report);
+            began_at = *ended_at;
         }
         report
     }
@@ -210,7 +215,9 @@ impl<'a> Case<'a> {
         let is_right = |reading: &Reading| reading.report.violations.is_empty();
         let fitting = readings.iter().find(|(history, reading)| *history >= earliest && is_right(reading));
         *reached = fitting.filter(|(_, it)| it.report.states > 0).map_or(*reached, |(history, _)| *history);
-        let merit = |(history, it): &(usize, Reading)| (is_right(it), *history >= earliest, it.report.states);
+        let merit = |(history, it): &(usize, Reading)| {
+            (is_right(it), *history >= earliest, it.right_events, it.report.states)
+        };
         let (history, mut reading) = readings.into_iter().max_by_key(merit).expect("there is a history");
         if history < earliest && is_right(&reading) {
             let detail = format!("it began again in history {history}, which the source had abandoned");
@@ -223,8 +230,7 @@ impl<'a> Case<'a> {
     fn read(&self, session: &Events, steps: &'a [Step], is_last: bool) -> Reading<'a> {
         let (mut stream, mut reading) = (Stream::new(self.query, steps), Reading::default());
         for index in 0..session.len() {
-            let mut verdict =
-                reading.follow(&mut stream, &session[index..], |at| self.was_invalid(steps, at));
+            let mut verdict = reading.follow(&mut stream, &session[index..], |at| self.was_invalid(at));
             if is_last && index + 1 == session.len() {
                 verdict = verdict.and_then(|()| stream.finish());
             }
@@ -232,6 +238,7 @@ impl<'a> Case<'a> {
                 reading.report.violations.push(violation);
                 break;
             }
+            reading.right_events += 1;
         }
         (reading.report.states, reading.report.changes) = (stream.states, stream.changes);
         if let [.., (_, Event::Response(refusal)), (at, Event::Refetch)] = session {
@@ -252,41 +259,21 @@ impl<'a> Case<'a> {
         Ok(())
     }
 
-    /// Whether the query had no result at some position that a node could have been at, at this time.
-    fn was_invalid(&self, steps: &[Step], at: Micros) -> bool {
+    /// Whether the query had no result at some position that a node could have been at, at this time. That position is
+    /// in the history of the moment, whichever history the client's rows are from.
+    fn was_invalid(&self, at: Micros) -> bool {
         let mut excuses: Vec<_> = self.disturbances.iter().map(|d| (d.from, d.until)).collect();
         excuses.sort_unstable();
-        let last = steps.iter().rposition(|step| step.is_refused && step.committed_at <= at);
-        last.is_some_and(|index| {
-            let until = steps.get(index + 1).map_or(at, |next| next.committed_at);
-            calm_time(until, at, &excuses) <= self.limits.latency.as_micros() as u64
+        let is_soon =
+            |from, until| calm_time(from, until, &excuses) <= self.limits.latency.as_micros() as u64;
+        self.answers.iter().enumerate().any(|(history, steps)| {
+            let has_begun = self.abandoned_at[..history].last().is_none_or(|&began_at| is_soon(at, began_at));
+            let last = steps.iter().rposition(|step| step.is_refused && step.committed_at <= at);
+            last.filter(|_| has_begun).is_some_and(|index| {
+                let next = steps.get(index + 1).map(|next| next.committed_at);
+                is_soon(next.or(self.abandoned_at.get(history).copied()).unwrap_or(at), at)
+            })
         })
-    }
-
-    /// Whether a disturbance explains a refetch of a client that was last served at some time in `served`.
-    fn explains_refetch(&self, served: RangeInclusive<Micros>, at: Micros) -> bool {
-        let explains = |disturbance: &Disturbance| {
-            let concerned = match &disturbance.refetches {
-                Refetches::None | Refetches::Provisional => false,
-                Refetches::Reading(table) => self.query.reads(table),
-                Refetches::Using(columns) => {
-                    columns.iter().any(|(table, column)| self.query.uses(table, column))
-                }
-                Refetches::Served => disturbance.from <= *served.end(),
-                Refetches::All => true,
-            };
-            concerned && disturbance.from <= at && *served.start() <= disturbance.until
-        };
-        self.disturbances.iter().any(explains)
-    }
-
-    fn explains_provisional_refetch(&self, session: &Events) -> bool {
-        let (Some(since), Some((at, _))) = (subsets::provisional_since(session), session.last()) else {
-            return false;
-        };
-        self.disturbances
-            .iter()
-            .any(|d| d.refetches == Refetches::Provisional && d.from <= *at && since <= d.until)
     }
 
     fn allowance_of(&self, disturbance: &Disturbance) -> Option<Micros> {
@@ -392,7 +379,7 @@ impl<'a> Reading<'a> {
                     stream.note_subset();
                 }
             }
-            Event::Joined(handle) => stream.handle = handle[..].into(),
+            Event::Joined(handle) => stream.join(handle),
             Event::Shown(rows) => require!(*rows == stream.rows, WrongState, "the library shows {rows:?}"),
             Event::Failure(_) => self.report.failed_requests += 1,
             Event::Garbled(error) => {

@@ -6,18 +6,20 @@ use super::{Case, Events, Kind, Violation};
 use crate::{Event, Micros};
 
 impl Case<'_> {
-    /// The client's first 429 or 5xx that no failure explains.
+    /// The client's first 429 or 5xx that no failure explains. Nothing explains a 500.
     pub(super) fn needless_refusal(&self, events: &Events) -> Option<Violation> {
-        if self.limits.allows_refusals {
-            return None;
-        }
         events.iter().enumerate().find_map(|(index, (at, event))| {
             let (Event::Response(exchange) | Event::Subset { exchange, .. }) = event else { return None };
+            if exchange.status == 500 {
+                let detail = format!("a 500: {}", exchange.refusal);
+                return self.violation(Err((Kind::Refused, detail)), &events[..=index]);
+            }
             // A channel's frame answers no request.
             let sent_at =
                 exchange.sent_at.unwrap_or(at.saturating_sub(self.limits.latency.as_micros() as u64));
             let mut failures = self.disturbances.iter().filter(|d| !d.is_routine);
             if !matches!(exchange.status, 429 | 500..)
+                || self.limits.allows_refusals
                 || failures.any(|d| d.from <= *at && sent_at <= d.until)
                 || exchange.status == 503 && self.standby_at(*at) == Some(&exchange.node)
             {

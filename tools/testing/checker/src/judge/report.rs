@@ -29,7 +29,7 @@ pub enum Kind {
     /// A rule that Electric's clients depend on was broken.
     Protocol,
     NeedlessRefetch,
-    /// A request got a 429 or a 5xx though nothing had failed.
+    /// A request got a 500, or a 429 or another 5xx though nothing had failed.
     Refused,
     Late,
     /// A client did not end with the source's last state, or the cluster did not come back.

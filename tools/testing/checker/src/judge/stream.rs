@@ -90,6 +90,8 @@ pub(super) struct Stream<'a> {
     pub changes: usize,
     /// The handle of the response that is being read.
     pub handle: Arc<str>,
+    /// Whether the next messages may be partly in the order of an earlier handle.
+    is_changing_over: bool,
     /// For each transaction received, its handle and a digest of its keys and their `op_position`s, in order.
     pub orders: Vec<(&'a Step, Arc<str>, u64)>,
 }
@@ -107,6 +109,7 @@ impl<'a> Stream<'a> {
             states: 0,
             changes: 0,
             handle,
+            is_changing_over: false,
             orders,
         }
     }
@@ -126,6 +129,12 @@ impl<'a> Stream<'a> {
         self.rows =
             rows.into_iter().filter_map(|(key, row)| Some((key.clone(), values(row.as_ref()?)))).collect();
         self.position = Some(position);
+    }
+
+    /// A channel changes over to another handle between any two transactions, and says so at a later checkpoint.
+    pub fn join(&mut self, handle: &str) {
+        self.is_changing_over = *self.handle != *handle;
+        self.handle = handle.into();
     }
 
     /// Notes that the client has gone on from a subset's reply.
@@ -158,6 +167,7 @@ impl<'a> Stream<'a> {
                 }
             }
         }
+        self.is_changing_over = false;
         Ok(())
     }
 
@@ -245,7 +255,7 @@ impl<'a> Stream<'a> {
         step.changes.iter().try_for_each(|(key, row)| self.compare(key, row.as_deref()))?;
         let mut order = DefaultHasher::new();
         messages.iter().for_each(|message| (&message.key, message.headers.op_position).hash(&mut order));
-        self.orders.push((step, self.handle.clone(), order.finish()));
+        self.orders.extend((!self.is_changing_over).then(|| (step, self.handle.clone(), order.finish())));
         Ok(step)
     }
 

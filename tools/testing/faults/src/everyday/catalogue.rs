@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use sv_checker::Refetches;
 
+use crate::workload::APPLICATION_WRITERS;
+
 pub static CATALOGUE: LazyLock<Vec<Operation>> = LazyLock::new(|| parse(include_str!("catalogue.sql")));
 pub static HOSTILE: LazyLock<Vec<Operation>> = LazyLock::new(|| parse(include_str!("hostile.sql")));
 
@@ -51,6 +53,17 @@ impl Operation {
         is_sql && self.delay == Some(Duration::ZERO)
     }
 
+    /// Each statement may cost a client one refetch, and one on a type one more for each write that is open across it.
+    /// There is no telling how many statements a script has.
+    pub fn most_refetches(&self) -> Option<usize> {
+        let cost = |line: &String| {
+            let is_script = line.starts_with("\\shell") || line.starts_with("\\attempt");
+            let open_writes = line.matches("ALTER TYPE").count() * (APPLICATION_WRITERS as usize + 1);
+            (!is_script).then(|| line.split(';').count() + open_writes)
+        };
+        self.before.iter().chain(&self.after).map(cost).sum()
+    }
+
     /// The synced tables that its commands name, or whose types they name.
     pub fn tables(&self) -> Vec<&'static str> {
         let names: [(&str, &[&str]); 5] = [
@@ -74,7 +87,7 @@ impl fmt::Debug for Operation {
 fn refetches(list: &str) -> Refetches {
     let column = |name: &str| name.rsplit_once('.').map(|(table, column)| (table.into(), column.into()));
     match list.matches('.').count() {
-        0 if list == "all" => Refetches::All,
+        0 if list == "all" => Refetches::Epoch,
         1 => Refetches::Reading(list.to_owned()),
         _ => Refetches::Using(list.split(',').map(|name| column(name).expect("a table's column")).collect()),
     }
