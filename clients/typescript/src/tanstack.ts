@@ -7,6 +7,7 @@ import { Copy } from "./tanstack/copy.js"
 import { Demands } from "./tanstack/demands.js"
 import { groupOf } from "./tanstack/group.js"
 import type { Key } from "./tanstack/internals.js"
+import { adopt, governLiveQueries } from "./tanstack/live-queries.js"
 
 export interface SharedviewCollectionConfig<T extends object, TKey extends Key>
   extends Omit<BaseCollectionConfig<T, TKey>, "syncMode"> {
@@ -17,11 +18,11 @@ export interface SharedviewCollectionConfig<T extends object, TKey extends Key>
   params?: NamedQuery["params"]
   /** On demand, it holds only the rows that its live queries ask for. That needs a named shape. */
   syncMode?: "eager" | "on-demand"
-  /** How many milliseconds all queries wait for its rows before it fails. It is 10,000, or the client's if that is more. */
+  /** How many milliseconds all queries wait for its rows before it loads again. It is 10,000, or the client's if that is more. */
   patience?: number
 }
 
-/** A collection cannot be loading again, and failing ends its effects for good. So it outwaits an ordinary refetch. */
+/** Effects hear that the rows of a collection that loads again have left. So it outwaits an ordinary refetch. */
 const PATIENCE = 10_000
 
 function patienceOf(client: Client): number {
@@ -40,6 +41,7 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
       `syncMode "${options.syncMode}" is not supported here: it is "eager", or "on-demand" with a named shape`,
     )
   }
+  governLiveQueries()
   const open = (narrowing?: Narrowing) =>
     typeof what === "string"
       ? client.query<T>(what, { params, patience, ...narrowing })
@@ -47,6 +49,7 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
   const copies = new WeakMap<object, Copy<T, TKey>>()
   const sync: SyncConfig<T, TKey>["sync"] = (target) => {
     const group = groupOf(client)
+    adopt(target.collection, { holds: group.holds, patience })
     const demands = new Demands(client, open, isOnDemand, group.holds)
     const copy = new Copy(demands, target, options.getKey)
     copies.set(target.collection, copy)

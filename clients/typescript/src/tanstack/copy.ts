@@ -3,10 +3,7 @@
 import type { Snapshot } from "../api.js"
 import type { RowKey } from "../delta.js"
 import type { Condition, Demands } from "./demands.js"
-import { type Key, type Target, takeRequests, trueStatusOf } from "./internals.js"
-
-const WITHDRAWN =
-  "the rows were withdrawn, as when the user changes or a refetch is slow. The collection is ready again when they have loaded."
+import { type Key, keepingStatus, loadAgain, type Target } from "./internals.js"
 
 const isSame = (a: readonly unknown[], b: readonly unknown[]) =>
   a.length === b.length && a.every((it, at) => it === b[at])
@@ -17,9 +14,8 @@ export class Copy<T extends object, TKey extends Key> {
   #version: unknown[] = []
   #condition: Condition = { isLoading: true }
   #keyError?: Error
-  #wasReady = false
-  /** What the collection has last been told, until it is ready. */
-  #failure?: Error
+  /** The rows that `read` has found, until they are copied. */
+  #next?: { snapshots: Snapshot<T>[]; rows: Map<TKey, T> }
 
   constructor(
     readonly demands: Demands<T>,
@@ -31,18 +27,20 @@ export class Copy<T extends object, TKey extends Key> {
     return !isSame(this.demands.version, this.#version)
   }
 
-  /** Whether `copyRows` would take all its rows away. */
-  get isWithdrawn(): boolean {
-    return this.#copied.length > 0 && this.demands.condition.isLoading
+  /** Looks at its queries. If it must lose its rows, it stops being ready first, and so do its live queries. */
+  read(): void {
+    ;[this.#version, this.#condition] = [this.demands.version, this.demands.condition]
+    const snapshots = this.#snapshotsIn(this.#condition)
+    if (!isSame(snapshots, this.#copied)) this.#next = { snapshots, rows: this.#rowsOf(snapshots) }
+    const { collection } = this.target
+    if ((this.#condition.isLoading || this.#keyError) && collection.status === "ready") loadAgain(collection)
   }
 
   /** `onChange` is called just before any rows change. */
   copyRows(onChange: (deletes: boolean) => void): void {
-    ;[this.#version, this.#condition] = [this.demands.version, this.demands.condition]
-    const snapshots = this.#snapshotsIn(this.#condition)
-    if (isSame(snapshots, this.#copied)) return
-    const [before, after] = [this.#rows, this.#rowsOf(snapshots)]
-    ;[this.#copied, this.#rows] = [snapshots, after]
+    if (!this.#next) return
+    const [before, after] = [this.#rows, this.#next.rows]
+    ;[this.#copied, this.#rows, this.#next] = [this.#next.snapshots, after, undefined]
     const gone = [...before.keys()].filter((key) => !after.has(key))
     const changed = [...after].filter(([key, value]) => before.get(key) !== value)
     if (gone.length + changed.length === 0) return
@@ -57,7 +55,7 @@ export class Copy<T extends object, TKey extends Key> {
       begin()
       truncate()
       for (const value of after.values()) write({ type: "insert", value })
-      commit()
+      keepingStatus(this.target.collection, commit)
     }
   }
 
@@ -66,30 +64,14 @@ export class Copy<T extends object, TKey extends Key> {
     if (isSame(this.#snapshotsIn(this.demands.condition), this.#copied)) this.demands.answer()
   }
 
-  /** Whether the rows that were last copied are all that it should have. */
-  get isWhole(): boolean {
-    return !this.#condition.isLoading && !this.#keyError
-  }
-
-  /** A collection that has been ready cannot be loading again, so it fails instead. */
+  /** Only a refusal fails it, since that ends its effects for good. */
   copyStatus(): void {
     const { isLoading, error = this.#keyError } = this.#condition
-    const withdrawal = () => this.#failure ?? (this.#wasReady ? new Error(WITHDRAWN) : undefined)
-    this.#failure = error ?? (isLoading ? withdrawal() : undefined)
-    const status = trueStatusOf(this.target.collection)
-    if (this.#failure && status !== "error") this.target.markError(this.#failure)
-    if (this.#failure || isLoading) return
-    this.#wasReady = true
-    if (status !== "ready") this.target.markReady()
-  }
-
-  /** Lets the live queries of a collection that has failed take changes, until the next `copyStatus`. */
-  wake(): void {
-    if (trueStatusOf(this.target.collection) === "error") this.target.markReady()
-  }
-
-  takeRequests(): () => void {
-    return takeRequests(this.target.collection)
+    const { collection, markError, markReady } = this.target
+    if (collection.status === (error ? "error" : isLoading ? "loading" : "ready")) return
+    if (error) markError(error)
+    else if (isLoading) loadAgain(collection)
+    else markReady()
   }
 
   /** TanStack DB 0.9 keeps the guess of its own write until the next commit. This one waits for the write to end. */

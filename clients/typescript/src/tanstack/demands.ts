@@ -40,8 +40,6 @@ export class Demands<T> {
   readonly #base: Query<T> & Pick<LiveQuery, "patience">
   /** It is called whenever anything may have changed, and must call `answer` once the rows have been copied. */
   onChange = (): unknown => this.answer()
-  /** How many there have been. */
-  requests = 0
   readonly #supplies = new Map<string, Supply<T>>()
   readonly #demands = new Map<LoadSubsetOptions, Demand<T>>()
   readonly #subscriptions = new WeakSet<object>()
@@ -53,7 +51,7 @@ export class Demands<T> {
   constructor(
     private readonly client: Client,
     private readonly open: (narrowing?: Narrowing) => Query<T>,
-    readonly isOnDemand: boolean,
+    isOnDemand: boolean,
     private readonly holds?: Holds,
   ) {
     this.#base = open(isOnDemand ? { where: "false" } : undefined) as Query<T> & LiveQuery
@@ -85,7 +83,6 @@ export class Demands<T> {
 
   load(request: LoadSubsetOptions): true | Promise<void> {
     if (request.limit === 0) return true
-    this.requests++
     const demand: Demand<T> = { isFirst: this.#meet(request), isJoin: isForJoin(request) }
     this.#demands.set(request, demand)
     const answered = new Promise<void>((resolve, reject) => {

@@ -1,20 +1,15 @@
 // The collections of one client. All its queries change before any is heard from, so the first news copies them all.
-//
-// A live query takes no changes while one of its sources has failed, and keeps its rows. So when rows are withdrawn, every
-// collection is ready while the live queries let go of them. That never lasts until a promise settles, or React renders.
 
 import type { Client } from "../api.js"
 import type { Copy } from "./copy.js"
 import type { Demands } from "./demands.js"
 import { Holds } from "./holds.js"
-import { createBatcher, type Key, listsHavePublished } from "./internals.js"
+import { createBatcher, type Key } from "./internals.js"
+import { runStalled } from "./live-queries.js"
 
 type AnyCopy = Omit<Copy<object, Key>, "demands"> & {
-  readonly demands: Pick<Demands<unknown>, "onChange" | "close" | "isOnDemand" | "requests">
+  readonly demands: Pick<Demands<unknown>, "onChange" | "close">
 }
-
-/** No frame is drawn between the rounds, so a live query that never stops asking must not keep them going. */
-const MAX_ROUNDS = 20
 
 const groups = new WeakMap<Client, Group>()
 
@@ -28,10 +23,10 @@ class Group {
   readonly #copies = new Set<AnyCopy>()
   readonly #together = createBatcher()
   #isUpdating = false
-  #mustWake = false
 
   constructor(client: Client) {
     client.onClose(() => this.#update())
+    client.onStatus(runStalled)
     this.holds = new Holds(client, () => queueMicrotask(() => this.#update([...this.#copies])))
   }
 
@@ -62,34 +57,13 @@ class Group {
   }
 
   #copy(stale: AnyCopy[]): void {
-    const all = [...this.#copies]
-    const isWithdrawal = stale.some((copy) => copy.isWithdrawn)
+    this.#inTurn(stale, (copy) => copy.read())
     const copyRows = (copy: AnyCopy) => copy.copyRows((deletes) => this.holds.changing(deletes))
     this.#together([...this.#steps(stale, copyRows), ...this.#steps(stale, (copy) => copy.answer())])
     this.holds.published()
-    if (isWithdrawal || this.#mustWake) this.#inTurn(all, (copy) => copy.wake())
-    this.#mustWake = false
-    // Failures come first, or a live query could be ready between one source's recovery and another's failure.
-    all.sort((a, b) => Number(a.isWhole) - Number(b.isWhole))
-    this.#inTurn(all, (copy) => copy.copyStatus())
-    if (isWithdrawal && all.some(({ demands }) => demands.isOnDemand)) void this.#emptyLists()
+    this.#inTurn(stale, (copy) => copy.copyStatus())
   }
 
-  /** A list that has lost its rows asks for others a few times, and publishes only once it asks no more. */
-  async #emptyLists(): Promise<void> {
-    const requests = () => [...this.#copies].reduce((sum, { demands }) => sum + demands.requests, 0)
-    for (let round = 0; round < MAX_ROUNDS; round++) {
-      const before = requests()
-      const ends = [...this.#copies].filter(({ demands }) => demands.isOnDemand).map((copy) => copy.takeRequests())
-      await listsHavePublished()
-      for (const end of ends) end()
-      this.#mustWake = true
-      this.#update([...this.#copies])
-      if (requests() === before) return
-    }
-  }
-
-  /** In a batch, a live query would say that it is ready before it has run, and before it has asked for its partners. */
   #inTurn(copies: AnyCopy[], change: (copy: AnyCopy) => void): void {
     for (const step of this.#steps(copies, change)) {
       try {

@@ -3,6 +3,7 @@
 
 import type { Client } from "../api.js"
 import type { LiveClient } from "../client.js"
+import type { Timer } from "../timing.js"
 import { holdBack, listsHavePublished } from "./internals.js"
 
 export interface Hold {
@@ -18,6 +19,8 @@ const [STARVED_ANSWERS, STARVED_TIME] = [5, 1000]
 /** In milliseconds. A timer that is set for longer fires at once. */
 const MAX_TIME = 2 ** 31 - 1
 
+export const after = (time: number, action: () => void): Timer => setTimeout(action, Math.min(time, MAX_TIME))
+
 /** The joins of one client that are waiting. */
 export class Holds {
   #count = 0
@@ -28,6 +31,8 @@ export class Holds {
   #isConfirmed = false
   /** It is set while live queries are taking a guess. */
   #guess?: Promise<void>
+  /** Whether the latest news has ended the last guess. */
+  #hasUndone = false
   #hasDeleted = false
 
   constructor(
@@ -35,9 +40,13 @@ export class Holds {
     private readonly onOverdue: () => void,
   ) {
     let { position } = client
-    let hasDelta = false
+    let [hasDelta, hadGuesses] = [false, this.#hasGuesses]
     ;(client as LiveClient).parts().host.listeners.add(() => {
       ;[this.#isConfirmed, hasDelta] = [hasDelta, false]
+      ;[this.#hasUndone, hadGuesses] = [hadGuesses && !this.#hasGuesses, this.#hasGuesses]
+      queueMicrotask(() => {
+        this.#hasUndone = false
+      })
     })
     client.onDelta(() => {
       hasDelta = true
@@ -49,9 +58,17 @@ export class Holds {
     })
   }
 
-  /** Whether the live queries are taking the guess of a pending write. */
+  /** Whether the live queries are taking the guess of a pending write, or its end. */
   get isGuessing(): boolean {
-    return Boolean(this.#guess && (this.client as LiveClient).parts().host.overlay?.hasGuesses)
+    return this.#guess !== undefined && (this.#hasGuesses || this.#hasUndone)
+  }
+
+  get #hasGuesses(): boolean {
+    return Boolean((this.client as LiveClient).parts().host.overlay?.hasGuesses)
+  }
+
+  get isLive(): boolean {
+    return this.client.status === "live"
   }
 
   /**
@@ -64,13 +81,10 @@ export class Holds {
     this.#wait.hasCommit ||= this.#isCommit
     const [client, wait, letGo] = [this.client, this.#wait, holdBack(subscription)]
     let [isLate, isHeld] = [false, true]
-    const timer = setTimeout(
-      () => {
-        isLate = true
-        this.onOverdue()
-      },
-      Math.min(patience, MAX_TIME),
-    )
+    const timer = after(patience, () => {
+      isLate = true
+      this.onOverdue()
+    })
     this.#count++
     return {
       get isOverdue() {

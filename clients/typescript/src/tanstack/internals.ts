@@ -1,6 +1,12 @@
 // All that the adapter assumes of TanStack DB beyond its documents. The tests pin it, in the oldest version and the newest.
 
-import { type CollectionStatus, createCollection, type LoadSubsetOptions, type SyncConfig } from "@tanstack/db"
+import {
+  type Collection,
+  createCollection,
+  createLiveQueryCollection,
+  type LoadSubsetOptions,
+  type SyncConfig,
+} from "@tanstack/db"
 import { isList, termsOf } from "./sql.js"
 
 export type Key = string | number
@@ -12,15 +18,16 @@ export function isForJoin({ where, subscription }: LoadSubsetOptions): boolean {
   return Boolean(options && where && where !== options.whereExpression && isList(termsOf(where).at(-1)!))
 }
 
-const overrides = new WeakMap<object, number>()
+const overrides = new WeakMap<object, Record<string, number>>()
 
 /** Hides one inherited property of an object, until every caller has called the function that it was given. */
 function override(object: object, name: string, get: () => unknown): () => void {
-  overrides.set(object, (overrides.get(object) ?? 0) + 1)
+  const counts = overrides.get(object) ?? {}
+  overrides.set(object, counts)
+  counts[name] = (counts[name] ?? 0) + 1
   Object.defineProperty(object, name, { get, configurable: true })
   return () => {
-    overrides.set(object, overrides.get(object)! - 1)
-    if (overrides.get(object) === 0) Reflect.deleteProperty(object, name)
+    if (--counts[name]! === 0) Reflect.deleteProperty(object, name)
   }
 }
 
@@ -33,16 +40,129 @@ function override(object: object, name: string, get: () => unknown): () => void 
 export const holdBack = (subscription: object): (() => void) =>
   override(subscription, "hasPendingTruncateReplacement", () => true)
 
-/** It sees through `takeRequests`. */
-export const trueStatusOf = (collection: object): CollectionStatus =>
-  Reflect.get(Object.getPrototypeOf(collection), "status", collection)
+/** Makes a collection that is ready, or has failed, load again. TanStack DB has no such step, but follows it. */
+export function loadAgain(collection: object): void {
+  const { _lifecycle: lifecycle, _sync: sync } = collection as Collection
+  // Whoever waits for its rows from now on must not be told that it has had some.
+  if (lifecycle.hasBeenReady) sync.preloadPromise = null
+  lifecycle.hasBeenReady = false
+  const end: () => void = override(lifecycle, "validateStatusTransition", () => () => end())
+  lifecycle.setStatus("loading")
+}
 
-/**
- * Has a collection take requests although it has failed, until the function that it returns is called. TanStack DB would
- * put them off until it is ready, and their lists would keep their rows. Meanwhile it says that it is loading.
- */
-export const takeRequests = (collection: object): (() => void) =>
-  override(collection, "status", () => trueStatusOf(collection).replace("error", "loading"))
+/** Runs a commit that truncates the collection, which would also make it ready. */
+export function keepingStatus(collection: object, commit: () => unknown): void {
+  const end = override((collection as Collection)._lifecycle, "markReady", () => () => {})
+  try {
+    commit()
+  } finally {
+    end()
+  }
+}
+
+/** What runs a live query. These members are public, since newer builds rename the private ones. */
+export interface Builder {
+  readonly collections?: Record<string, Collection>
+  readonly currentSyncState?: {
+    readonly messagesCount: number
+    readonly subscribedToAllCollections: boolean
+    readonly graph: { pendingWork(): boolean; run(): void }
+    flushPendingChanges(): void
+  }
+  readonly optimizableOrderByCollections: Record<string, { joinedFilterSourceId?: string }>
+  getSourceCollections?(): Collection[]
+  getConfig(): { sync: { sync(target: Target<object, Key>): () => void } }
+  scheduleGraphRun(): void
+  maybeRunGraph(...given: unknown[]): void
+  /** If a list must not publish before these rows have loaded, it calls `then` at once. */
+  trackOrderedLoadPromise(load: { then(loaded: () => void, failed: () => void): unknown }, mustWait?: boolean): void
+  hasActiveWindowOperation(): boolean
+  hasPendingSourceRecovery(): boolean
+  hasPendingJoinedWork?(sourceId: string): boolean
+}
+
+/** Only a live query has one. */
+export function builderOf({ utils }: { utils?: object }): Builder | undefined {
+  const key = Object.getOwnPropertySymbols(utils ?? {}).find(({ description }) => description === "liveQueryInternal")
+  return key && Reflect.get(utils!, key).getBuilder()
+}
+
+export const sourcesOf = (builder: Builder): Collection[] =>
+  builder.getSourceCollections?.() ?? Object.values(builder.collections!)
+
+/** Whether a list publishes nothing until it knows which of its rows have partners. */
+export const isFilteringByJoin = (builder: Builder): boolean =>
+  Object.values(builder.optimizableOrderByCollections).some(
+    ({ joinedFilterSourceId: id }) => id !== undefined && builder.hasPendingJoinedWork?.(id),
+  )
+
+/** Has a live query publish, although it waits for partners. */
+export function withoutPartners(builder: Builder, publish: () => void): void {
+  const ends = ["hasPendingSourceRecovery", "hasPendingJoinedWork"].map((name) =>
+    override(builder, name, () => () => false),
+  )
+  try {
+    publish()
+  } finally {
+    for (const end of ends) end()
+  }
+}
+
+/** It stands between one live query and TanStack DB, from the start of its sync to the end. */
+export interface Supervisor {
+  /** `run` works out its changes, and then flushes. It does nothing while the live query has failed. */
+  run(run: () => void): void
+  /** `publish` does nothing while TanStack DB itself waits. */
+  flush(publish: () => void): void
+  track(load: Promise<unknown>, mustWait: boolean | undefined, track: Builder["trackOrderedLoadPromise"]): void
+  becomeReady(markReady: () => void): void
+  close(): void
+}
+
+/** TanStack DB tells a collection nothing of its live queries, so this wraps the method that makes every one of them. */
+export function superviseLiveQueries(supervise: (builder: Builder, collection: Collection) => Supervisor): void {
+  const source = createCollection<object, number>({ getKey: () => 0, sync: { sync() {} } })
+  const sample = builderOf(createLiveQueryCollection((q) => q.from({ source })))
+  const shared: Builder = Object.getPrototypeOf(sample ?? {})
+  const { getConfig, maybeRunGraph, trackOrderedLoadPromise: track } = shared
+  const others = [shared.scheduleGraphRun, shared.hasActiveWindowOperation, shared.hasPendingSourceRecovery]
+  if (
+    ![getConfig, maybeRunGraph, track, ...others, sample?.getSourceCollections ?? sample?.collections].every(Boolean)
+  ) {
+    throw new Error("this version of TanStack DB cannot keep its live queries exact")
+  }
+  shared.getConfig = function () {
+    const config = getConfig.call(this)
+    const { sync } = config.sync
+    config.sync.sync = (target) => {
+      const [supervisor, { markReady }] = [supervise(this, target.collection as unknown as Collection), target]
+      let isWrapped = false
+      target.markReady = () => supervisor.becomeReady(markReady)
+      this.trackOrderedLoadPromise = (load, mustWait) =>
+        supervisor.track(load as Promise<unknown>, mustWait, track.bind(this))
+      this.maybeRunGraph = (...given) => {
+        const state = this.currentSyncState
+        if (state && !isWrapped) {
+          const publish = state.flushPendingChanges
+          state.flushPendingChanges = () => supervisor.flush(publish)
+          isWrapped = true
+        }
+        supervisor.run(() => maybeRunGraph.apply(this, given))
+      }
+      try {
+        const end = sync(target)
+        return () => {
+          supervisor.close()
+          end()
+        }
+      } catch (error) {
+        supervisor.close()
+        throw error
+      }
+    }
+    return config
+  }
+}
 
 const CHAIN_LENGTH = 200
 

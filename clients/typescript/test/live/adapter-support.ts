@@ -18,9 +18,11 @@ export class Link {
   readonly errors: unknown[] = []
   readonly #sockets = new Set<WebSocket>()
   #cutsNextPage = false
+  #isOffline = false
 
   connect(options: Partial<ClientOptions> = {}): Client {
     const sockets = this.#sockets
+    const isOffline = () => this.#isOffline
     const count = (frame: unknown) => isPage(frame) && this.firstSyncs++
     return createClient({
       url: setting.url,
@@ -30,9 +32,11 @@ export class Link {
         constructor(url: string) {
           super(url)
           sockets.add(this.on("message", count))
+          if (isOffline()) queueMicrotask(() => this.terminate())
         }
       },
       fetch: async (url, init) => {
+        if (this.#isOffline) throw new TypeError("the device is offline")
         if (url.includes("offset=-1")) {
           this.firstSyncs++
           await this.gate
@@ -52,6 +56,15 @@ export class Link {
     this.#cutsNextPage = true
     for (const socket of this.#sockets) socket.terminate()
     this.#sockets.clear()
+  }
+
+  /** Ends the WebSocket, and lets no request through until the function that it returns is called. */
+  goOffline(): () => void {
+    this.#isOffline = true
+    for (const socket of this.#sockets) socket.terminate()
+    return () => {
+      this.#isOffline = false
+    }
   }
 
   /** Holds first syncs back until the function that it returns is called. */

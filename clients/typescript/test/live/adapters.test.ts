@@ -182,7 +182,7 @@ for (const [version, db] of Object.entries(tanstacks)) {
       const release = link.hold()
       user = "2"
       await client.refresh()
-      await is("error ")
+      await is("loading ")
       release()
       await is("ready 1,3")
       user = undefined

@@ -50,7 +50,7 @@ const shows = (live: Live, text: string) =>
 export const REFILL =
   "CREATE TEMP TABLE kept ON COMMIT DROP AS TABLE cards; TRUNCATE cards; INSERT INTO cards TABLE kept"
 
-/** Collects the ready states that React would render, which it does in a microtask after each event. */
+/** Collects the ready states that a listener finds, and that React would render in a microtask after each event. */
 function rendered(
   live: Live & {
     subscribeChanges(listener: () => void, options: { includeInitialState: true }): unknown
@@ -58,7 +58,11 @@ function rendered(
   },
 ): Set<string> {
   const states = new Set<string>()
-  const look = () => queueMicrotask(() => live.status === "ready" && states.add(shown(live)))
+  const note = () => live.status === "ready" && states.add(shown(live))
+  const look = () => {
+    note()
+    queueMicrotask(note)
+  }
   live.subscribeChanges(look, { includeInitialState: true })
   live.on("status:change", look)
   return states
@@ -149,7 +153,8 @@ export function testCollections(version: string): void {
           if (!between) await are("error ")
           await signIn("2")
           await setImmediate()
-          for (const live of [top, joined]) assert.match(shown(live), /^(error (board 2|4)?|ready 4)$/)
+          for (const live of [top, joined])
+            assert.match(shown(live), RegExp(`^(${between ? "loading" : "error"} (board 2|4)?|ready 4)$`))
           await are("ready 4")
         }
         await client.close()
@@ -183,7 +188,7 @@ export function testCollections(version: string): void {
       const release = link.hold()
       const grown = Promise.resolve(top.utils.setWindow({ offset: 0, limit: 2 }))
       await signIn("2")
-      await shows(top, "error ")
+      await shows(top, "loading ")
       release()
       await Promise.all([grown, shows(top, "ready 4")])
     })
@@ -290,7 +295,7 @@ export function testCollections(version: string): void {
       assert(joined.toArray.every(({ id, board }) => id === board))
     })
 
-    test("a join that cannot load its rows within the patience fails, until it has them", async (t) => {
+    test("a join that cannot load its rows within the patience is loading, until it has them", async (t) => {
       t.after(removeBoards)
       await addBoard(5000)
       const { link, join } = app(t, "4", { ...INDEXED, patience: 50 }, { transport: "sse" })
@@ -298,9 +303,26 @@ export function testCollections(version: string): void {
       await shows(joined, "ready 5000")
       const release = link.hold()
       await addBoard(5001)
-      await until("it has failed", () => joined.status === "error")
+      await until("it is loading", () => joined.status === "loading")
       release()
       await shows(joined, "ready 5000,5001")
+    })
+
+    test("a list whose next page outlasts the patience hides no revocation", async (t) => {
+      t.after(removeBoards)
+      await Promise.all([addBoard(5000), addBoard(5001)])
+      const { link, cards, list } = app(t, "4", { ...INDEXED, patience: 50 }, { transport: "sse" })
+      const top = list(1)
+      await top.preload()
+      await catchUp(cards)
+      await shows(top, "ready 5000")
+      const release = link.hold()
+      const grown = top.utils.setWindow({ offset: 0, limit: 4 })
+      await source.query("DELETE FROM boards WHERE id = 5000")
+      await until("it has gone", () => !top.has(5000))
+      assert.equal(top.status, "loading")
+      release()
+      await Promise.all([grown, shows(top, "ready 5001")])
     })
 
     async function joinOfList(t: TestContext, user: string) {
@@ -329,23 +351,42 @@ export function testCollections(version: string): void {
       await catchUp(made.cards)
       await shows(made.joined, "ready 5000")
       const states = rendered(made.joined)
-      t.after(made.link.hold())
+      const release = made.link.hold()
+      t.after(release)
       await source.query("DELETE FROM boards WHERE id = 5000; DELETE FROM cards WHERE id = 5000")
       await until("it has come", () => made.boards.has(5001))
-      return { ...made, states }
+      return { ...made, states, release }
     }
 
     test("a list that waits after a commit loses its rows with its user", async (t) => {
       const { signIn, top, joined } = await replaceFirst(t)
       await signIn("2")
       await setImmediate()
-      assert.deepEqual([shown(top), shown(joined)], ["error ", "error "])
+      assert.deepEqual([shown(top), shown(joined)], ["loading ", "loading "])
     })
 
-    const isWhole = async (t: TestContext) => assert.deepEqual([...(await replaceFirst(t)).states], ["ready 5000"])
-    // The newer version waits too, but only when a row moves within the order.
-    if (version !== "tanstack-db-oldest") test("a join of a separate list is whole while that waits", isWhole)
-    else knownIssue("a join of a separate list is whole while that waits", /ready board 5000/, isWhole)
+    test("a join of a separate list is whole while that waits", async (t) => {
+      const { joined, states, release } = await replaceFirst(t)
+      assert.deepEqual([...states], ["ready 5000"])
+      release()
+      await shows(joined, "ready 5001")
+      assert.deepEqual([...states], ["ready 5000", "ready 5001"])
+    })
+
+    test("a join of a separate list takes no commit while that waits for its next page", async (t) => {
+      t.after(removeBoards)
+      await Promise.all([addBoard(5000), addBoard(5001)])
+      const { link, cards, top, joined } = await joinOfList(t, "4")
+      await catchUp(cards)
+      await shows(joined, "ready 5000")
+      const [states, release] = [rendered(joined), link.hold()]
+      const grown = top.utils.setWindow({ offset: 0, limit: 4 })
+      await source.query("DELETE FROM boards WHERE id = 5000; DELETE FROM cards WHERE id = 5000")
+      await until("it has come", () => !cards.has(5000))
+      release()
+      await Promise.all([grown, shows(joined, "ready 5001")])
+      assert.deepEqual([...states], ["ready 5000", "ready 5001"])
+    })
 
     test("the next page of a list is joined only once its partners have loaded", async (t) => {
       const { top, joined } = await joinOfList(t, "3")
@@ -355,20 +396,29 @@ export function testCollections(version: string): void {
       assert.deepEqual([...states], ["ready 1001", "ready 1001,1002,1003"])
     })
 
-    /** What an effect hears, and what a listener finds ready, through a refetch that outlasts a patience of 0. */
+    /** What an effect hears, and what listeners find ready, through a refetch that outlasts a patience of 0. */
     async function throughRefetch(t: TestContext, config: Partial<Config>) {
       t.after(removeBoards)
       await addBoard(5000)
-      const { link, cards, all, found } = app(
+      const { link, boards, cards, all, found, list, join } = app(
         t,
         "4",
         { syncMode: "eager", ...config },
         { transport: "sse", patience: 0 },
       )
-      const [live, heard, seen] = [found(({ card }) => db.gt(card.id, 0)), [] as string[], [] as string[]]
-      await catchUp(cards)
-      await shows(live, "ready 5000")
-      live.subscribeChanges(() => live.status === "ready" && seen.push(shown(live)), { includeInitialState: true })
+      const lives = [found(({ card }) => db.gt(card.id, 0)), list(5), join()]
+      const second = db.createLiveQueryCollection((q) => q.from({ card: lives[0]! }))
+      const parents = db.createLiveQueryCollection((q) =>
+        q.from({ board: boards }).select(({ board }) => ({
+          id: board.id,
+          cards: q.from({ card: cards }).where(({ card }) => db.eq(card.board, board.id)),
+        })),
+      )
+      await Promise.all([catchUp(cards), second.preload(), parents.preload()])
+      const everybody = [cards, second, ...lives]
+      await Promise.all(everybody.map((live) => shows(live, "ready 5000")))
+      const child = parents.toArray[0]!.cards as unknown as typeof cards
+      const [seen, seenByChild, heard] = [everybody.map(rendered), rendered(child), [] as string[]]
       const effect = db.createEffect({
         query: () => all,
         onEnter: ({ key }) => void heard.push(`+${key}`),
@@ -376,25 +426,77 @@ export function testCollections(version: string): void {
       })
       const [release, { firstSyncs }] = [link.hold(), link]
       await source.query(REFILL)
-      await until("it waits", () => (config.patience === 0 ? cards.status === "error" : link.firstSyncs > firstSyncs))
+      await until("it waits", () => (config.patience === 0 ? !cards.isReady() : link.firstSyncs > firstSyncs))
+      const awaited = [cards, second].map((live) => live.toArrayWhenReady())
       release()
+      for (const rows of await Promise.all(awaited)) assert.equal(rows.length, 1, "it did not wait for its rows")
+      await Promise.all(everybody.map((live) => shows(live, "ready 5000")))
       await addBoard(5001)
-      await shows(live, "ready 5000,5001")
+      await Promise.all(everybody.map((live) => shows(live, "ready 5000,5001")))
       await effect.dispose()
-      return { heard, seen: [...new Set(seen)] }
+      for (const states of seen) assert.deepEqual([...states], ["ready 5000", "ready 5000,5001"])
+      assert.deepEqual([shown(child), ...seenByChild], ["ready 5000", "ready 5000"])
+      return heard
     }
-    const UNDISTURBED = { heard: ["+5000", "+5001"], seen: ["ready 5000", "ready 5000,5001"] }
 
     test("a refetch that outlasts only the client's patience disturbs no effect and no listener", async (t) => {
-      assert.deepEqual(await throughRefetch(t, {}), UNDISTURBED)
+      assert.deepEqual(await throughRefetch(t, {}), ["+5000", "+5001"])
     })
 
-    knownIssue("an effect goes on after its collection has failed", /the effect has ended/, async (t) => {
-      assert((await throughRefetch(t, { patience: 0 })).heard.includes("+5001"), "the effect has ended")
+    for (const syncMode of ["eager", "on-demand"] as const) {
+      test(`a longer refetch ends no effect, and nothing is ready and empty, when ${syncMode}`, async (t) => {
+        const heard = await throughRefetch(t, { ...INDEXED, syncMode, patience: 0 })
+        // With no patience, a join's wait for the new board's cards may withdraw them once more.
+        assert.deepEqual([...heard.slice(0, 3), heard.at(-1)], ["+5000", "-5000", "+5000", "+5001"])
+      })
+    }
+
+    test("a collection that loses its rows during TanStack DB's own write is not ready", async (t) => {
+      const { link, cards, found, signIn } = app(
+        t,
+        "1",
+        { syncMode: "eager", onDelete: () => new Promise(() => {}) },
+        { transport: "sse" },
+      )
+      const live = found(({ card }) => db.gt(card.id, 0))
+      await live.preload()
+      cards.delete(3)
+      const [states, release] = [[cards, live].map(rendered), link.hold()]
+      await signIn("2")
+      await Promise.all([shows(cards, "loading "), shows(live, "loading ")])
+      release()
+      await shows(live, "ready 4")
+      for (const seen of states) assert.deepEqual([...seen], ["ready 1,2", "ready 4"])
     })
 
-    knownIssue("a listener finds no live query ready as its collection fails", /ready and empty/, async (t) => {
-      assert.deepEqual((await throughRefetch(t, { patience: 0 })).seen, UNDISTURBED.seen, "it was ready and empty")
+    /** The rows that an effect has after these users, each of whom has been served or refused. */
+    async function effectThrough(t: TestContext, users: (string | undefined)[]) {
+      const { all, found, signIn } = app(t, "1")
+      const [live, rows] = [found(({ card }) => db.gt(card.id, 0)), new Set<unknown>()]
+      const effect = db.createEffect({
+        query: () => all,
+        onEnter: ({ key }) => void rows.add(key),
+        onExit: ({ key }) => void rows.delete(key),
+      })
+      await until("it has its rows", () => rows.size === 3)
+      for (const user of users) {
+        await signIn(user)
+        await shows(live, user ? "ready 4" : "error ")
+      }
+      await effect.dispose()
+      return [...rows]
+    }
+
+    test("an effect follows the user", async (t) => {
+      assert.deepEqual(await effectThrough(t, ["2"]), [4])
+    })
+
+    test("an effect loses its rows before a refusal ends it", async (t) => {
+      assert.deepEqual(await effectThrough(t, [undefined]), [])
+    })
+
+    knownIssue("an effect goes on after a sign-out", /the effect has ended/, async (t) => {
+      assert.deepEqual(await effectThrough(t, [undefined, "2"]), [4], "the effect has ended")
     })
 
     test("a join has more keys than a URL can", async (t) => {
@@ -403,7 +505,7 @@ export function testCollections(version: string): void {
       assert.equal(joined.toArray.filter(({ id, board }) => id === board).length, 1200)
     })
 
-    test("a slow refetch hides no revocation, and a join that it has failed still loses its rows", async (t) => {
+    test("a slow refetch hides no revocation, and a join that waits for it still loses its rows", async (t) => {
       t.after(removeBoards)
       await Promise.all([addBoard(5000), addBoard(5001)])
       const { link, boards, cards, join, signIn } = app(
@@ -416,9 +518,9 @@ export function testCollections(version: string): void {
       await shows(joined, "ready 5000,5001")
       const release = link.hold()
       await source.query(`${REFILL}; DELETE FROM boards WHERE id = 5001`)
-      await Promise.all([shows(boards, "ready 5000"), shows(cards, "error ")])
+      await Promise.all([shows(boards, "ready 5000"), shows(cards, "loading ")])
       await signIn("2")
-      await shows(joined, "error ")
+      await shows(joined, "loading ")
       assert.equal(joined.size, 0)
       release()
       await shows(joined, "ready 4")
@@ -466,6 +568,73 @@ export function testCollections(version: string): void {
       release()
       await until("more has loaded", () => [...client.state().queries.keys()].some((key) => !held.has(key)))
       assert.equal(shown(top), "ready 1,2")
+    })
+
+    /** An app whose writes never end. */
+    function writingApp(t: TestContext, user: string) {
+      const made = app(t, user)
+      const writes = createWrites(made.client, {
+        send: () => new Promise<never>(() => {}),
+        guesses: { rename: (tables, id: number) => tables.update("cards", { id, title: "guess" }) },
+      })
+      return { ...made, rename: (id: number) => void writes.run("rename", id) }
+    }
+
+    test("a list that is waiting for its next page shows guesses", async (t) => {
+      const { link, list, rename } = writingApp(t, "3")
+      const top = list(2)
+      await top.preload()
+      const [states, goOnline] = [rendered(top), link.goOffline()]
+      const grown = top.utils.setWindow({ offset: 0, limit: 5 })
+      await setImmediate()
+      rename(1001)
+      await until("it is shown", () => top.get(1001)?.title === "guess")
+      goOnline()
+      await Promise.all([grown, shows(top, "ready 1001,1002,1003,1004,1005")])
+      assert.deepEqual([...states], ["ready 1001,1002", "ready 1001,1002,1003,1004,1005"])
+    })
+
+    test("offline, a list shows guesses on a page that has not loaded, and is not ready", async (t) => {
+      const { link, list, found, rename } = writingApp(t, "3")
+      const top = list(2)
+      await Promise.all([top.preload(), found(({ card }) => db.eq(card.id, 2000)).preload()])
+      const [states, goOnline] = [rendered(top), link.goOffline()]
+      const turned = top.utils.setWindow({ offset: 1, limit: 4 })
+      await setImmediate()
+      rename(1002)
+      await until("it is shown", () => top.get(1002)?.title === "guess")
+      assert.equal(top.status, "loading")
+      goOnline()
+      await Promise.all([turned, shows(top, "ready 1002,1003,1004,1005")])
+      assert.deepEqual([...states], ["ready 1001,1002", "ready 1002,1003,1004,1005"])
+    })
+
+    test("offline, a join that was waiting for partners shows guesses, and is not ready", async (t) => {
+      t.after(removeBoards)
+      await addBoard(5000)
+      const { link, boards, cards, rename } = writingApp(t, "4")
+      const joined = db.createLiveQueryCollection((q) =>
+        q
+          .from({ board: boards })
+          .leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.board))
+          .select(({ board, card }) => ({ id: card.id, board: board.id, title: card.title })),
+      )
+      await joined.preload()
+      await catchUp(cards)
+      await shows(joined, "ready 5000")
+      let goOnline: (() => void) | undefined
+      boards.subscribeChanges(() => {
+        goOnline ??= link.goOffline()
+      })
+      const states = rendered(joined)
+      await addBoard(5001)
+      await until("it is offline", () => goOnline)
+      rename(5000)
+      await until("it is shown", () => joined.toArray.some(({ title }) => title === "guess"))
+      assert.equal(shown(joined), "loading 5000,board 5001")
+      goOnline!()
+      await shows(joined, "ready 5000,5001")
+      assert.deepEqual([...states], ["ready 5000", "ready 5000,5001"])
     })
 
     for (const syncMode of ["eager", "on-demand"] as const) {

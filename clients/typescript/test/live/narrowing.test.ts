@@ -163,7 +163,10 @@ test("every state is Postgres's while queries open and grow, rows move, links br
   for (let step = 0; step < 80; step++) {
     for (const [who, { client, queries, seen }] of users.entries()) {
       const open = (name: string, narrowing: Narrowing) => {
-        queries.get(name)?.close()
+        // Closing a query that is being refetched publishes the checkpoint that it has held back.
+        const former = queries.get(name)
+        queries.delete(name)
+        former?.close()
         queries.set(name, client.query("cards", narrowing))
       }
       const limit = limits[step % 4]!

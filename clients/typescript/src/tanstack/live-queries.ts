@@ -1,0 +1,257 @@
+// When a live query that reads our collections, directly or through others, publishes and is ready.
+//
+// Left alone, it is ready for good once it has been, takes no changes while a source has failed, and publishes whatever
+// the live queries that it reads are waiting for. So it could be ready with rows that Postgres never had, or keep revoked
+// ones. Live queries that read none of our collections are not affected.
+
+import type { Collection } from "@tanstack/db"
+import type { Timer } from "../timing.js"
+import type { Holds } from "./holds.js"
+import { after } from "./holds.js"
+import {
+  type Builder,
+  builderOf,
+  isFilteringByJoin,
+  loadAgain,
+  type Supervisor,
+  sourcesOf,
+  superviseLiveQueries,
+  withoutPartners,
+} from "./internals.js"
+
+/** What live queries must know of a collection that their rows come from. */
+export interface Origin {
+  readonly holds: Pick<Holds, "isGuessing" | "isLive">
+  readonly patience: number
+}
+
+const origins = new WeakMap<object, readonly Origin[]>()
+const publishers = new WeakMap<object, Publisher>()
+/** Those whose wait can end without TanStack DB running them. */
+const stalled = new Set<Publisher>()
+
+/** Puts the live queries of a collection under these rules. */
+export function adopt(collection: object, origin: Origin): void {
+  origins.set(collection, [origin])
+}
+
+/** It is called when a wait may have ended, or a client may no longer be live. */
+export function runStalled(): void {
+  for (const publisher of [...stalled]) if (stalled.delete(publisher)) publisher.schedule()
+}
+
+function originsOf(collection: Collection): readonly Origin[] {
+  const builder = builderOf(collection)
+  return builder ? sourcesOf(builder).flatMap(originsOf) : (origins.get(collection) ?? [])
+}
+
+/** The collections that subqueries have put in these values. */
+function childrenOf(values: readonly unknown[]): Collection[] {
+  return values.flatMap((value) => {
+    if (typeof value !== "object" || value === null) return []
+    if ("_lifecycle" in value) return [value as Collection, ...childrenOf((value as Collection).toArray)]
+    return Array.isArray(value) || Object.getPrototypeOf(value) === Object.prototype
+      ? childrenOf(Object.values(value))
+      : []
+  })
+}
+
+class Publisher implements Supervisor {
+  /** How many changes the live query had worked out when it last published. */
+  #published = 0
+  /** The loads that a list waits for. Each has the function that ends TanStack DB's own wait for it. */
+  readonly #pages = new Map<Promise<unknown>, () => void>()
+  /** Its present wait includes a change of its window. */
+  #isTurning = false
+  /** It has taken a guess during its present wait. */
+  #hasGuess = false
+  /** It has worked out rows for a window that has not loaded. */
+  #isUnsure = false
+  /** It publishes although it waits. */
+  #isHurried = false
+  #wasHeld = false
+  /** It runs from when its present wait first kept changes back. */
+  #timer?: Timer
+  #isLate = false
+  /** It has given its present wait up, and is loading. */
+  #isIncomplete = false
+  #isRunning = false
+  #isClosed = false
+  readonly #loadingChildren = new Set<Collection>()
+  readonly #ends: (() => void)[]
+
+  constructor(
+    private readonly builder: Builder,
+    private readonly collection: Collection,
+  ) {
+    publishers.set(collection, this)
+    this.#ends = sourcesOf(builder).map((source) =>
+      source.on("status:change", ({ status }) => {
+        if (status === "cleaned-up" || originsOf(source).length === 0) return
+        if (status === "loading") this.#leaveReady()
+        if (status !== "error") this.schedule()
+      }),
+    )
+  }
+
+  schedule(): void {
+    if (!this.#isClosed && this.builder.currentSyncState?.subscribedToAllCollections) this.builder.scheduleGraphRun()
+  }
+
+  run(run: () => void): void {
+    if (this.#isRunning) return
+    this.#isRunning = true
+    try {
+      run()
+      const state = this.builder.currentSyncState
+      if (!state || this.collection.status !== "error" || this.collection.size === 0 || !this.#isOurs) return
+      // TanStack DB would let it keep revoked rows.
+      while (state.graph.pendingWork()) state.graph.run()
+      state.flushPendingChanges()
+    } finally {
+      this.#isRunning = false
+    }
+  }
+
+  flush(publish: () => void): void {
+    const { builder, collection } = this
+    const origins = originsOf(collection)
+    if (origins.length === 0) {
+      this.#published = builder.currentSyncState!.messagesCount
+      publish()
+      return
+    }
+    const isWaiting = this.#isWaiting
+    const isGuessing = origins.some(({ holds }) => holds.isGuessing)
+    if (!isWaiting) this.#endTimer()
+    this.#isTurning &&= isWaiting
+    this.#hasGuess = isWaiting && (this.#hasGuess || isGuessing)
+    this.#isUnsure = isWaiting && (this.#isUnsure || (this.#isTurning && !isGuessing && this.#hasChanges))
+
+    // Revoked rows must go at once. A guess must be shown offline too, if need be among rows that are incomplete.
+    const isDoubtful = this.#isJoining || this.#isUnsure
+    const isOffline = origins.some(({ holds }) => !holds.isLive)
+    const isImpatient = isOffline ? isDoubtful && this.#hasGuess : this.#isLate
+    this.#isIncomplete = isWaiting && (this.#isIncomplete || isImpatient)
+    const isLoading = this.#lacksRows || collection.status === "error" || this.#isIncomplete
+    if (isLoading) this.#leaveReady()
+    this.#isHurried = (collection.isReady() || collection.size > 0) && (isLoading || (this.#hasGuess && !isDoubtful))
+
+    const [isHeld, wasHeld] = [this.#isHeld, this.#wasHeld]
+    this.#wasHeld = isHeld
+    if (this.#isBehindOthers || (isHeld && (this.#hasGuess || this.#isLate))) stalled.add(this)
+    if (isHeld && this.#hasChanges && collection.isReady()) this.#startTimer(origins)
+    if (isHeld || this.#isClosed) return
+    this.#published = builder.currentSyncState!.messagesCount
+    if (this.#isHurried) {
+      for (const endWait of this.#pages.values()) endWait()
+      withoutPartners(builder, publish)
+    } else publish()
+    if (isLoading) this.#loadChildren()
+    if (wasHeld) runStalled()
+  }
+
+  track(load: Promise<unknown>, mustWait: boolean | undefined, track: Builder["trackOrderedLoadPromise"]): void {
+    const wait = (loaded: () => void, failed: () => void) => {
+      this.#pages.set(load, loaded)
+      this.#isTurning ||= this.builder.hasActiveWindowOperation()
+      const settle = (tell: () => void) => () => {
+        this.#pages.delete(load)
+        tell()
+        if (this.#pages.size === 0) this.schedule()
+      }
+      load.then(settle(loaded), settle(failed))
+    }
+    // biome-ignore lint/suspicious/noThenProperty: a promise could not end the wait at once.
+    track(this.#isOurs ? { then: wait } : load, mustWait || this.#pages.size > 0)
+  }
+
+  becomeReady(markReady: () => void): void {
+    if (!this.collection.isReady() && this.#isOurs) {
+      const isBehind = this.#hasChanges || this.builder.currentSyncState?.graph.pendingWork()
+      if (isBehind || this.#lacksRows || this.#isJoining || this.#pages.size > 0 || this.#isIncomplete) return
+    }
+    markReady()
+    for (const child of this.#loadingChildren) {
+      if (!this.collection.isReady()) return
+      this.#loadingChildren.delete(child)
+      if (child.status === "loading") child._lifecycle.markReady()
+    }
+  }
+
+  close(): void {
+    this.#isClosed = true
+    this.#endTimer()
+    stalled.delete(this)
+    for (const end of this.#ends) end()
+  }
+
+  /** The changes may be revocations. */
+  #startTimer(origins: readonly Origin[]): void {
+    this.#timer ??= after(Math.max(...origins.map(({ patience }) => patience)), () => {
+      this.#isLate = true
+      this.schedule()
+    })
+  }
+
+  #endTimer(): void {
+    clearTimeout(this.#timer)
+    ;[this.#timer, this.#isLate] = [undefined, false]
+  }
+
+  #leaveReady(): void {
+    if (!this.collection.isReady()) return
+    loadAgain(this.collection)
+    this.#loadChildren()
+  }
+
+  #loadChildren(): void {
+    for (const child of childrenOf(this.collection.toArray)) {
+      if (!child.isReady()) continue
+      origins.set(child, originsOf(this.collection))
+      this.#loadingChildren.add(child)
+      loadAgain(child)
+    }
+  }
+
+  get #isOurs(): boolean {
+    return originsOf(this.collection).length > 0
+  }
+
+  get #hasChanges(): boolean {
+    return this.builder.currentSyncState?.messagesCount !== this.#published
+  }
+
+  get #lacksRows(): boolean {
+    return sourcesOf(this.builder).some((source) => !source.isReady() && originsOf(source).length > 0)
+  }
+
+  get #isBehindOthers(): boolean {
+    return sourcesOf(this.builder).some((source) => {
+      const other = publishers.get(source)
+      return other ? other.#isOurs && other.#isHeld : false
+    })
+  }
+
+  /** Whether it has only a part of some commit. */
+  get #isJoining(): boolean {
+    return this.builder.hasPendingSourceRecovery() || this.#isBehindOthers
+  }
+
+  get #isWaiting(): boolean {
+    return this.#pages.size > 0 || isFilteringByJoin(this.builder) || this.#isJoining
+  }
+
+  /** Whether its rows may be older than those of its sources. */
+  get #isHeld(): boolean {
+    return !this.#isHurried && this.#isWaiting
+  }
+}
+
+let isGoverning = false
+
+/** It must be called before any live query is made of one of our collections. */
+export function governLiveQueries(): void {
+  if (!isGoverning) superviseLiveQueries((builder, collection) => new Publisher(builder, collection))
+  isGoverning = true
+}
