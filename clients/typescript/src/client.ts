@@ -192,7 +192,7 @@ export class LiveClient implements Client {
 
   async #restore(store: Store) {
     this.#saver = new Saver(store, () => this.state(), this.#report)
-    const saved = await this.#saver.load()
+    let saved = await this.#saver.load()
     const { token } = this.#network
     const { signal } = this.#closed
     const needsToken = saved && !this.#options.user && [...saved.queries.keys()].some(isPersonal)
@@ -201,7 +201,11 @@ export class LiveClient implements Client {
       await Promise.race([token.update().catch(() => (needsToken ? patience : undefined)), patience])
       if (!needsToken || token.answers > 0) break
     }
-    this.#dispatch({ type: "restore", saved, isDisowned: saved && this.#ownership.disowns(saved.resume) })
+    const isDisowned = saved && this.#ownership.disowns(saved.resume)
+    // An earlier build saved no label, so only the engine can say whether the rows are for these claims.
+    if (saved?.resume.user && !saved.resume.account)
+      saved = { ...saved, resume: { ...saved.resume, claims: saved.resume.claims ?? 0 } }
+    this.#dispatch({ type: "restore", saved, isDisowned })
   }
 
   #release(query: LiveQuery, key: QueryKey, keep = this.#options.keep ?? 0) {

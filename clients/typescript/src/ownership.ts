@@ -78,7 +78,7 @@ export class Ownership {
     const { state } = this.#client.core
     const { user, claims } = (saved ?? state).resume
     if ((!saved && state.results.size === 0) || user !== (this.#user ?? user)) return
-    this.#compare(claims, this.#claims ?? claims)
+    this.#compare(claims, this.#claims ?? (claims || undefined))
   }
 
   /** The app says that its user may have changed. With no token and no `user`, only a proxy's cookie can tell. */

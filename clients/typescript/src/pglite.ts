@@ -9,6 +9,7 @@ import type { Delta, RowChange, Store, Table } from "./delta.js"
 import { Mirror, quote } from "./pglite/mirror.js"
 import { pgliteRecords } from "./pglite/records.js"
 import { SavedState } from "./pglite/saved-state.js"
+import { Succession } from "./pglite/succession.js"
 import { type Statements, transactionsOf } from "./pglite/transactions.js"
 
 export interface PGliteStoreOptions {
@@ -34,6 +35,8 @@ export function pgliteStore(
   const localName = options.table ?? ((table) => `${quote(table.schema)}.${quote(table.name)}`)
   const transact = transactionsOf(database)
   let isVacuumDue = false
+  let succession = new Succession()
+  const shutOut = () => new Error(`another client has written to the store in the schema ${schema}`)
 
   /** Applies the changes to the app's tables, and fills any that the app has created anew or altered. */
   async function mirror(transaction: Statements, saved: SavedState, changes: Iterable<RowChange>): Promise<void> {
@@ -47,10 +50,24 @@ export function pgliteStore(
     isVacuumDue = await transact(async (transaction) => {
       const saved = new SavedState(transaction, schema)
       const delta = await deltaFor(saved)
-      await saved.add(delta)
+      if (!(await saved.add(delta, succession.began))) {
+        // That property has the client replace the whole state.
+        const mayHaveWritten = succession.claims(await saved.head(), delta.resume)
+        throw Object.assign(shutOut(), { mayHaveWritten })
+      }
       await mirror(transaction, saved, delta.rows.values())
       return saved.isVacuumDue(CHANGES_PER_VACUUM)
     })
+    succession.wrote()
+  }
+
+  async function load(transaction: Statements): Promise<Delta | undefined> {
+    const saved = new SavedState(transaction, schema)
+    await saved.create()
+    await transaction.exec("SAVEPOINT filling")
+    // Rows from before a migration may not fit the altered table. Each write tries again, and says what is wrong.
+    await mirror(transaction, saved, []).catch(() => transaction.exec("ROLLBACK TO filling"))
+    return saved.read()
   }
 
   return {
@@ -59,24 +76,19 @@ export function pgliteStore(
     compare: compareRows,
     records: pgliteRecords(database, schema),
 
-    load: () =>
-      transactionsOf(
-        database,
-        LOAD_PATIENCE,
-      )(async (transaction) => {
-        const saved = new SavedState(transaction, schema)
-        await saved.create()
-        await transaction.exec("SAVEPOINT filling")
-        // Rows from before a migration may not fit the altered table. Each write tries again, and says what is wrong.
-        await mirror(transaction, saved, []).catch(() => transaction.exec("ROLLBACK TO filling"))
-        return saved.read()
-      }),
+    load() {
+      succession = new Succession()
+      return transactionsOf(database, LOAD_PATIENCE)(load, { mayBeLost: true })
+    },
 
     write: (delta) => write(async () => delta),
     replace: (next) =>
       write(async (saved) => {
         await saved.create()
-        return next(await saved.read())
+        const former = await saved.read()
+        const delta = next(former)
+        if (!succession.allows(former?.resume, delta.resume)) throw shutOut()
+        return delta
       }),
   }
 }

@@ -1,24 +1,12 @@
 // Open bugs of the client. Each test states the right behaviour, and is expected to fail.
 
 import assert from "node:assert/strict"
-import { MemoryStore } from "./helpers.js"
 import { Browser, scriptWith } from "./model/browser.js"
 import { ENGINE } from "./model/engine.js"
 import { knownStory } from "./model/story.js"
 import { tokenOf } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
-
-knownStory("a saved state with no label is taken for the present claims'", /former team/, async (world) => {
-  const store = new MemoryStore()
-  world.start({ store, token: () => tokenOf("ada", { team: "1" }) }).query("others")
-  await world.run()
-  await world.client.close()
-  store.saved!.resume = { ...store.saved!.resume, claims: undefined }
-  const query = world.start({ store, token: () => tokenOf("ada", { team: "2" }) }).query("others")
-  await world.clock.pass(10_000)
-  assert.equal(query.status, "loading", "the former team's rows are shown")
-})
 
 knownStory("tabs with one `user` share rows across a claim with an unusual name", /never seen/, async (world) => {
   const browser = new Browser(world, SCRIPT)
@@ -46,15 +34,19 @@ knownStory("a query that keeps being refused for a passing reason loses its rows
   assert.equal(query.status, "behind", "the rows have been withdrawn")
 })
 
-knownStory("a client stays shut out of its store after the later one has closed", /another writer/, async (world) => {
-  const earlier = world.start({ onError() {} })
-  world.open("mine")
-  await world.agrees()
-  const { fetch, WebSocket } = world.engine
-  const later = world.create({ url: ENGINE, fetch, WebSocket, token: tokenOf("ada"), store: world.store })
-  later.query("others")
-  await world.agrees()
-  await later.close()
-  await world.agrees()
-  await earlier.saved()
-})
+knownStory(
+  "a client stays shut out of a store of your own after the later one has closed",
+  /another writer/,
+  async (world) => {
+    const earlier = world.start({ onError() {} })
+    world.open("mine")
+    await world.agrees()
+    const { fetch, WebSocket } = world.engine
+    const later = world.create({ url: ENGINE, fetch, WebSocket, token: tokenOf("ada"), store: world.store })
+    later.query("others")
+    await world.agrees()
+    await later.close()
+    await world.agrees()
+    await earlier.saved()
+  },
+)

@@ -91,6 +91,25 @@ for (const [name, [before, after, status]] of Object.entries(RELOADS)) {
   })
 }
 
+const UNLABELLED: Record<string, [Partial<ClientOptions>, boolean]> = {
+  "the engine is away": [{ token: signed({ team: "2" }) }, false],
+  "`user` is known and the token never comes": [{ user: () => "ada/2", token: never }, false],
+  "the engine confirms it": [{ token: signed({ team: "1" }) }, true],
+}
+for (const [name, [options, isOnline]] of Object.entries(UNLABELLED)) {
+  story(`a state that was saved with no label ${isOnline ? "stays" : "goes"} if ${name}`, async (world) => {
+    const store = new MemoryStore()
+    world.start({ store, token: signed({ team: "1" }) }).query("others")
+    await world.run()
+    await world.client.close()
+    store.saved!.resume = { ...store.saved!.resume, claims: undefined }
+    const [query, { firstSyncs }] = [world.start({ store, ...options }).query("others"), world]
+    await (isOnline ? world.run(11_000) : world.clock.pass(11_000))
+    assert.deepEqual([query.status, store.saved!.rows.size > 0], isOnline ? ["live", true] : ["loading", false])
+    if (isOnline) assert.equal(world.firstSyncs, firstSyncs)
+  })
+}
+
 story("a store of deltas loses its rows as soon as `user` names another", async (world) => {
   let user = "ada/1"
   world.start({ user: () => user })

@@ -6,12 +6,13 @@ import { once } from "node:events"
 import { mkdtempSync, readFileSync, rmSync } from "node:fs"
 import { tmpdir } from "node:os"
 import { createInterface } from "node:readline"
-import { after, test } from "node:test"
+import { after, type TestContext, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import { PGlite } from "@electric-sql/pglite"
 import { live } from "@electric-sql/pglite/live"
 import { createClient, DeltaSum, type TextRow } from "../src/index.js"
 import { type PGliteStoreOptions, pgliteStore } from "../src/pglite.js"
+import { Saver } from "../src/saver.js"
 import { createWrites } from "../src/writes.js"
 import { sign } from "./helpers.js"
 import { History, intercepted, PAIR, pairAt } from "./pglite-support.js"
@@ -99,6 +100,66 @@ test("a second writer is shut out", async () => {
   await show(pairAt(1))
   await assert.rejects(pgliteStore(db).write(new History().to(pairAt(9))), /another client has written/)
   assert.equal(await rows("a"), pairText(1))
+})
+
+/** Two clients that have each saved once, the later one last. `save` gives the number that the tables then show. */
+async function rivals(t: TestContext, laterUser = "ada") {
+  await open(PAIR)
+  t.mock.timers.enable({ apis: ["Date"], now: 1 })
+  async function start(user: string, number: number) {
+    const [history, sum] = [new History(), [] as DeltaSum[]]
+    const saver = new Saver(
+      pgliteStore(db),
+      () => sum[0]!,
+      () => {},
+    )
+    t.after(() => saver.close(false))
+    await saver.load()
+    async function save(position: number) {
+      const delta = { ...history.to(pairAt(number)), resume: { version: 1 as const, cursor: `${position}`, user } }
+      sum[0] = sum[0]?.add(delta) ?? new DeltaSum(delta)
+      saver.add(delta)
+      for (let tries = 0; tries < 2; tries++) await saver.flush().catch(() => {})
+      return Number(/,(\d+)/.exec(await rows("a"))?.[1])
+    }
+    assert.equal(await save(1), number)
+    t.mock.timers.tick(1)
+    return { save, saver }
+  }
+  return [await start("ada", 1), await start(laterUser, 2)] as const
+}
+
+test("a client takes the store back once the later one no longer keeps it current, and only until that does", async (t) => {
+  const [earlier, later] = await rivals(t)
+  for (const position of [2, 3]) {
+    assert.deepEqual([await earlier.save(position), await later.save(position)], [2, 2])
+    t.mock.timers.tick(60_000)
+  }
+  assert.equal(await earlier.save(4), 2)
+  t.mock.timers.tick(10_000)
+  assert.equal(await earlier.save(5), 1)
+  assert.deepEqual([await later.save(4), await later.save(5), await earlier.save(6)], [1, 2, 2])
+})
+
+test("a client does not take back a store that has been erased, or is another user's", async (t) => {
+  for (const user of ["ada", "ben"]) {
+    const [earlier, later] = await rivals(t, user)
+    await earlier.save(2)
+    if (user === "ada") await later.saver.close(true)
+    for (const position of [3, 4]) {
+      t.mock.timers.tick(60_000)
+      assert.equal(await earlier.save(position), user === "ada" ? Number.NaN : 2)
+    }
+    await Promise.all([earlier.saver.close(false), later.saver.close(false)])
+    t.mock.timers.reset()
+  }
+})
+
+test("a load is not held up by a transaction that the app begins after it", async () => {
+  const { store, show } = await open(PAIR)
+  await show(pairAt(1))
+  const loaded = store.load()
+  assert.equal((await db.transaction(() => loaded))?.seq, 1)
 })
 
 test("foreign keys neither refuse a row nor cascade, and are still checked for the app", async () => {

@@ -3,6 +3,7 @@
 import type { Delta, QueryKey, RowChange, RowKey, SavedQuery } from "../delta.js"
 import { columnBatches } from "./batches.js"
 import type { Layouts } from "./mirror.js"
+import type { Head } from "./succession.js"
 import type { Statements } from "./transactions.js"
 
 const FORMAT = 1
@@ -15,6 +16,8 @@ const ID = "sha256(convert_to(given.path, 'UTF8'))"
 export class SavedState {
   readonly #state: string
   readonly #items: string
+  /** Earlier builds neither have this table nor look at it. */
+  readonly #writer: string
 
   constructor(
     private readonly transaction: Statements,
@@ -22,12 +25,14 @@ export class SavedState {
   ) {
     this.#state = `${schema}.state`
     this.#items = `${schema}.items`
+    this.#writer = `${schema}.writer`
   }
 
   async create(): Promise<void> {
     await this.transaction.exec(`
       CREATE SCHEMA IF NOT EXISTS ${this.schema};
       CREATE TABLE IF NOT EXISTS ${this.#items} (id bytea PRIMARY KEY, path text NOT NULL, value text NOT NULL);
+      CREATE TABLE IF NOT EXISTS ${this.#writer} AS SELECT 0::float8 AS seq, 0::float8 AS began;
       CREATE TABLE IF NOT EXISTS ${this.#state} AS
         SELECT ${FORMAT} AS format, 0::float8 AS seq, '{}' AS resume, '{}' AS layouts, 0::float8 AS unvacuumed`)
     const format = await this.#get<number>("format")
@@ -36,7 +41,8 @@ export class SavedState {
     }
   }
 
-  async add({ after, seq, resume, rows, queries, members }: Delta): Promise<void> {
+  /** Returns false, and writes nothing, if another client has written. `began` is when this one loaded the store. */
+  async add({ after, seq, resume, rows, queries, members }: Delta, began: number): Promise<boolean> {
     const [kept, gone]: [string[][], string[][]] = [[], []]
     const put = (path: Path, value: unknown) =>
       value === null ? gone.push([JSON.stringify(path)]) : kept.push([JSON.stringify(path), JSON.stringify(value)])
@@ -48,12 +54,21 @@ export class SavedState {
       `UPDATE ${this.#state} SET seq = $2, resume = $3, unvacuumed = unvacuumed + $4 WHERE seq = $1`,
       [after, seq, JSON.stringify(resume), 1 + kept.length + gone.length],
     )
-    if (affectedRows !== 1) throw new Error(`another client has written to the store in the schema ${this.schema}`)
+    if (affectedRows !== 1) return false
+    await this.transaction.query(`UPDATE ${this.#writer} SET seq = $1, began = $2`, [seq, began])
     const remove = `DELETE FROM ${this.#items} USING unnest($1::text[]) given(path) WHERE id = ${ID}`
     for (const batch of columnBatches(gone)) await this.transaction.query(remove, batch)
     const insert = `INSERT INTO ${this.#items} SELECT ${ID}, * FROM unnest($1::text[], $2::text[]) given(path, value)
       ON CONFLICT (id) DO UPDATE SET value = excluded.value`
     for (const batch of columnBatches(kept)) await this.transaction.query(insert, batch)
+    return true
+  }
+
+  async head(): Promise<Head> {
+    const { rows } = await this.transaction.query<{ seq: number; resume: string; began: number }>(
+      `SELECT seq, resume, coalesce(began, 0) AS began FROM ${this.#state} LEFT JOIN ${this.#writer} USING (seq)`,
+    )
+    return { ...rows[0]!, resume: JSON.parse(rows[0]!.resume) }
   }
 
   async read(): Promise<Delta | undefined> {

@@ -7,12 +7,16 @@ import type { Timer } from "../timing.js"
 const PATIENCE = 10_000
 
 export type Statements = Pick<Transaction, "exec" | "query">
-type Transact = <Result>(work: (transaction: Statements) => Promise<Result>) => Promise<Result>
+/** Copying its files is a second turn in PGlite's queue, which a transaction of the app's may hold up for any time. */
+type Transact = <Result>(
+  work: (transaction: Statements) => Promise<Result>,
+  options?: { mayBeLost: boolean },
+) => Promise<Result>
 
 /** A transaction in PGlite's worker never ends if the tab that runs the worker closes meanwhile. */
 export function transactionsOf(database: Pick<PGliteInterface, "exec" | "transaction">, least = PATIENCE): Transact {
   let patience = least
-  return (work) =>
+  return (work, options) =>
     new Promise((resolve, reject) => {
       let [timer, hasEnded, mayHaveWritten] = [undefined as Timer | undefined, false, false]
       function fail(cause: unknown) {
@@ -39,7 +43,7 @@ export function transactionsOf(database: Pick<PGliteInterface, "exec" | "transac
           return watched(() => result)
         })
         // PGlite copies its files to IndexedDB after a statement that is outside a transaction, and not after a commit.
-        await watched(() => database.exec("SELECT"))
+        if (!options?.mayBeLost) await watched(() => database.exec("SELECT"))
         clearTimeout(timer)
         patience = least
         return result
