@@ -20,9 +20,7 @@ A supply loads every row that passes its filter in three cases: a list has outgr
 
 ## Failures
 
-Only the first request of a live query is ever rejected, and never a join's. Any other failure empties the collection and answers its requests at once. The collection then has the status `error` until it has the rows of them all.
-
-Live queries must run to lose their rows. So while rows are being withdrawn, all collections are ready, also those that had failed. They fail again before any promise settles, so React never renders that state, although a listener that is called during it can see it. A list publishes through a chain of promises, so this is repeated every 200 microtasks until no list asks for more. In between, a failed on-demand collection says that it is loading, since TanStack DB would otherwise put its requests off.
+Only the first request of a live query is ever rejected, and never a join's. Any other failure empties the collection and answers its requests at once. Until it has the rows of them all, its status is `error` after a refusal, and otherwise [`loading`](bugs/tanstack-is-ready-and-empty-before-it-fails.md).
 
 ## Joins
 
@@ -33,13 +31,12 @@ Live queries must run to lose their rows. So while rows are being withdrawn, all
 | Truncate the joined collection, which makes live queries wait | By the code, every ordered list over it would then load all its rows. |
 | **Tell only that join that its subscription is being reloaded** | Chosen. It rests on a property that TanStack DB does not document. |
 
-A join waits for all keys but those that a guess has brought, which must be shown while the device is offline. If it keeps a commit waiting for longer than `patience` while the client is live, the joined collection fails until the rows have come. If the connection breaks during the wait, the join stays at its last whole state, and shows no new guesses until the client is back.
+A join waits for all keys but those that a guess has brought, which must be shown while the device is offline. If it keeps a commit waiting for longer than `patience` while the client is live, the joined collection is loading until the rows have come. If the connection breaks during the wait, the join stays at its last whole state. A guess then makes it publish what it has, as loading.
 
 If each answer arrives with another new key, a join would never publish. It counts as starved after five answers and one second.
 
 ## What is left
 
-- A live query whose first request to one source is refused keeps any rows that it has from another, as in a full join. Its status is `error`.
 - When a list loses its rows, TanStack DB 0.9.2 asks for every matching row, and by the code so does 0.15.2 if the collection has no index. The next user then loads them all.
 
 ## Second reading
@@ -48,9 +45,9 @@ Another model tried both versions against a real node: about forty filters and o
 
 | find | outcome |
 |---|---|
-| [A slow refetch ended every effect](bugs/slow-refetch-ends-effects.md) | Fixed for up to 10 s |
-| [React showed a ready and empty list](bugs/react-shows-a-ready-and-empty-list.md) | Fixed, except for listeners |
-| [A ready join lacked its partners](bugs/ready-join-lacks-its-partners.md) | Fixed, except over a separate list |
+| [A slow refetch ended every effect](bugs/slow-refetch-ends-effects.md) | Fixed, except at a refusal |
+| [React showed a ready and empty list](bugs/react-shows-a-ready-and-empty-list.md) | Fixed |
+| [A ready join lacked its partners](bugs/ready-join-lacks-its-partners.md) | Fixed |
 | [Ordinary filters were refused](bugs/ordinary-on-demand-filters-are-refused.md) | Fixed |
 | [A locked table hides a revocation from PGlite](bugs/one-locked-table-hides-a-revocation-from-pglite.md) | Open |
 | [Large numbers in JSON are rounded](bugs/large-numbers-in-json-are-rounded.md) | Fixed for whole numbers |

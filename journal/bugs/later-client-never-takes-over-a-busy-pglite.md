@@ -16,7 +16,7 @@ A store may have `replace`, which does both in one transaction, and PGlite's has
 
 ## Cost and limits
 
-The earlier client's writes still fail from then on, even after the later one has closed.
+The earlier client's writes fail until it [takes the store back](client-stays-shut-out-of-pglite.md).
 
 ## Tests
 

@@ -14,10 +14,12 @@ TanStack DB asked for the rows around the new last one, and publishes nothing wh
 
 A list's request that a guess has caused is answered at once, and its rows come when they can. With only that, version 0.9.2 let go of its earlier requests and became empty. So loaded rows now stay while any such request lacks its own.
 
+A list that was already waiting, as for its next page, now publishes a guess too. If it has worked out rows for a window that has not loaded, or lacks some partners of a commit, it does so only offline, and is `loading` meanwhile.
+
 ## Cost and limits
 
-Until then the list can be short, as any window is after a guess. A list that was already waiting when the connection broke still shows no guesses, and one that is opened offline stays loading if it needs rows that are not saved.
+Until then the list can be short, as any window is after a guess. One that is opened offline stays loading if it needs rows that are not saved.
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`: "a list shows guesses after one has removed its last row, while nothing can be loaded".
+In `clients/typescript/test/live/collections.ts`: "a list shows guesses after one has removed its last row, while nothing can be loaded", "a list that is waiting for its next page shows guesses" and the two after it.

@@ -12,17 +12,17 @@ Collections had an infinite `patience`, because one that has been ready cannot b
 
 ## Fix
 
-They have 10 s, or the client's if that is more. After it, the collection that is being refetched is emptied and has the status `error` until its rows have come, and the others go on.
+They have 10 s, or the client's if that is more. After it, the collection that is being refetched is emptied and is `loading` until its rows have come, and the others go on.
 
 The store for PGlite keeps its infinite default, which collections of such a client share. SQL cannot tell an emptied table from an empty one, so going on would give wrong answers. The client's queries say `behind` meanwhile, and the option `patience` replaces that default.
 
 ## Cost
 
-A refetch of over 10 s now shows as an error that passes, and [ends effects](slow-refetch-ends-effects.md). `patience: Infinity` gives the former behaviour.
+A refetch of over 10 s empties the collection, which [its effects hear](slow-refetch-ends-effects.md). `patience: Infinity` gives the former behaviour.
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`: "a slow refetch hides no revocation, and a join that it has failed still loses its rows".
+In `clients/typescript/test/live/collections.ts`: "a slow refetch hides no revocation, and a join that waits for it still loses its rows".
 
 ## Second reading
 

@@ -12,12 +12,8 @@ Collections stayed ready for 200 microtasks while lists let go of their rows, an
 
 ## Fix
 
-They fail at once, and are ready again only for the synchronous steps in which live queries must run. Our first attempt left some lists with the former user's rows, because TanStack DB puts off the requests to a failed collection. So between those steps the collection's `status` is overridden.
-
-## Cost
-
-Listeners hear of several failures for one withdrawal. One that reads a live query during those steps still finds it ready and empty. Failing first would avoid that, but a failed live query takes no changes, and would keep revoked rows.
+At first they failed at once, and were ready again only for the synchronous steps in which live queries must run. A listener could still find one ready and empty then. They now [load again before they lose their rows](tanstack-is-ready-and-empty-before-it-fails.md).
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users". "A listener finds no live query ready as its collection fails" is expected to fail.
+In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users".

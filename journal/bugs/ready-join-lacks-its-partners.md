@@ -12,12 +12,14 @@ Collections became ready inside a batch, in which a live query updates its statu
 
 ## Fix
 
-Statuses change outside the batch, failures first. A join waits for all keys but a guess's.
+A live query is not ready until it has run and has its partners. A join waits for all keys but a guess's.
 
-## What is left
+## A separate list
 
-A list that is a live query of its own may keep its old rows while it loads others. A second live query that joins it then shows those with newer partners, for a round trip. The adapter can make a join wait only for that join's own request, since nothing else makes it publish again. One live query with both the limit and the join is exact.
+A list that is a live query of its own keeps its old rows while it loads others. A second live query that joined it showed those with newer partners, for a round trip. Now no live query publishes while one that it reads is waiting. So one that is made during such a wait is loading until that ends.
+
+A list's wait could also hide a revocation for any time. If it keeps changes back for longer than `patience` while the client is live, the list publishes them and is loading.
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users" and "the next page of a list is joined only once its partners have loaded". "A join of a separate list is whole while that waits" is expected to fail.
+In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users", "the next page of a list is joined only once its partners have loaded", the two on "a join of a separate list" and "a list whose next page outlasts the patience hides no revocation".

@@ -12,12 +12,14 @@ Collections had been given the client's patience. A query that outlasts it is on
 
 ## Fix
 
-A collection has a `patience` of its own, of at least 10 s by default.
+A collection first got a `patience` of its own, of at least 10 s by default. It now [loads again instead of failing](tanstack-is-ready-and-empty-before-it-fails.md), so neither a longer refetch nor a change of user ends an effect.
 
 ## Cost
 
-A locked table can hide a revocation for 10 s. A longer refetch, or a change of user, still ends effects. TanStack DB cannot revive one, and failing is the only way for a collection to stop being ready.
+A locked table can hide a revocation for 10 s. After that, an effect hears the collection's rows leave and return.
+
+A refusal still ends effects, and a sign-out is one. An effect hears its rows leave first, and TanStack DB calls its `onSourceError`. We found no way to tell an effect's listener from the app's own, and calling a refusal `loading` would leave `preload` waiting for ever.
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`: "a refetch that outlasts only the client's patience disturbs no effect and no listener". The test after it is expected to fail.
+In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effect…" and "an effect follows the user". "An effect goes on after a sign-out" is expected to fail.
