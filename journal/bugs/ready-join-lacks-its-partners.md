@@ -22,4 +22,4 @@ A list's wait could also hide a revocation for any time. If it keeps changes bac
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users", "the next page of a list is joined only once its partners have loaded", the two on "a join of a separate list" and "a list whose next page outlasts the patience hides no revocation".
+In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users", "the next page of a list is joined only once its partners have loaded", the two on joins of a separate list and "a list whose next page outlasts the patience hides no revocation".

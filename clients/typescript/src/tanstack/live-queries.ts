@@ -229,7 +229,8 @@ class Publisher implements Supervisor {
   get #isBehindOthers(): boolean {
     return sourcesOf(this.builder).some((source) => {
       const other = publishers.get(source)
-      return other ? other.#isOurs && other.#isHeld : false
+      // One whose wait has just ended may not have run yet.
+      return other ? other.#isOurs && (other.#wasHeld || other.#isHeld) : false
     })
   }
 

@@ -373,19 +373,25 @@ export function testCollections(version: string): void {
       assert.deepEqual([...states], ["ready 5000", "ready 5001"])
     })
 
-    test("a join of a separate list takes no commit while that waits for its next page", async (t) => {
+    test("joins of a separate list take no commit while that waits for its next page", async (t) => {
       t.after(removeBoards)
       await Promise.all([addBoard(5000), addBoard(5001)])
-      const { link, cards, top, joined } = await joinOfList(t, "4")
-      await catchUp(cards)
-      await shows(joined, "ready 5000")
-      const [states, release] = [rendered(joined), link.hold()]
+      const { link, boards, cards, top, joined } = await joinOfList(t, "4")
+      const again = db.createLiveQueryCollection((q) =>
+        q
+          .from({ row: joined })
+          .leftJoin({ board: boards }, ({ row, board }) => db.eq(row.board, board.id))
+          .select(({ row, board }) => ({ id: board.id, board: row.board })),
+      )
+      await Promise.all([catchUp(cards), again.preload()])
+      await shows(again, "ready 5000")
+      const [states, release] = [[joined, again].map(rendered), link.hold()]
       const grown = top.utils.setWindow({ offset: 0, limit: 4 })
       await source.query("DELETE FROM boards WHERE id = 5000; DELETE FROM cards WHERE id = 5000")
       await until("it has come", () => !cards.has(5000))
       release()
-      await Promise.all([grown, shows(joined, "ready 5001")])
-      assert.deepEqual([...states], ["ready 5000", "ready 5001"])
+      await Promise.all([grown, shows(again, "ready 5001")])
+      for (const seen of states) assert.deepEqual([...seen], ["ready 5000", "ready 5001"])
     })
 
     test("the next page of a list is joined only once its partners have loaded", async (t) => {
