@@ -27,7 +27,7 @@ export interface Origin {
 
 const origins = new WeakMap<object, readonly Origin[]>()
 const publishers = new WeakMap<object, Publisher>()
-/** Those whose wait can end without TanStack DB running them. */
+/** Those that would give their wait up if their client went offline, or came back. */
 const stalled = new Set<Publisher>()
 
 /** Puts the live queries of a collection under these rules. */
@@ -35,9 +35,11 @@ export function adopt(collection: object, origin: Origin): void {
   origins.set(collection, [origin])
 }
 
-/** It is called when a wait may have ended, or a client may no longer be live. */
-export function runStalled(): void {
-  for (const publisher of [...stalled]) if (stalled.delete(publisher)) publisher.schedule()
+/** It is called when a client's status has changed. */
+export const runStalled = (): void => scheduleAll(stalled)
+
+function scheduleAll(waiting: Set<Publisher>): void {
+  for (const publisher of [...waiting]) if (waiting.delete(publisher)) publisher.schedule()
 }
 
 function originsOf(collection: Collection): readonly Origin[] {
@@ -70,6 +72,8 @@ class Publisher implements Supervisor {
   /** It publishes although it waits. */
   #isHurried = false
   #wasHeld = false
+  /** Those that read it, and wait until it has published. */
+  readonly #readers = new Set<Publisher>()
   /** It runs from when its present wait first kept changes back. */
   #timer?: Timer
   #isLate = false
@@ -137,9 +141,9 @@ class Publisher implements Supervisor {
     if (isLoading) this.#leaveReady()
     this.#isHurried = (collection.isReady() || collection.size > 0) && (isLoading || (this.#hasGuess && !isDoubtful))
 
-    const [isHeld, wasHeld] = [this.#isHeld, this.#wasHeld]
+    const isHeld = this.#isHeld
     this.#wasHeld = isHeld
-    if (this.#isBehindOthers || (isHeld && (this.#hasGuess || this.#isLate))) stalled.add(this)
+    if (isHeld && (this.#hasGuess || this.#isLate)) stalled.add(this)
     if (isHeld && this.#hasChanges && collection.isReady()) this.#startTimer(origins)
     if (isHeld || this.#isClosed) return
     this.#published = builder.currentSyncState!.messagesCount
@@ -148,7 +152,7 @@ class Publisher implements Supervisor {
       withoutPartners(builder, publish)
     } else publish()
     if (isLoading) this.#loadChildren()
-    if (wasHeld) runStalled()
+    scheduleAll(this.#readers)
   }
 
   track(load: Promise<unknown>, mustWait: boolean | undefined, track: Builder["trackOrderedLoadPromise"]): void {
@@ -226,17 +230,19 @@ class Publisher implements Supervisor {
     return sourcesOf(this.builder).some((source) => !source.isReady() && originsOf(source).length > 0)
   }
 
-  get #isBehindOthers(): boolean {
+  /** Returns whether a live query that it reads has yet to publish. It is then run again when that has. */
+  #awaitsOthers(): boolean {
     return sourcesOf(this.builder).some((source) => {
       const other = publishers.get(source)
       // One whose wait has just ended may not have run yet.
-      return other ? other.#isOurs && (other.#wasHeld || other.#isHeld) : false
+      const isBehind = other ? other.#isOurs && (other.#wasHeld || other.#isHeld) : false
+      return isBehind && other!.#readers.add(this)
     })
   }
 
   /** Whether it has only a part of some commit. */
   get #isJoining(): boolean {
-    return this.builder.hasPendingSourceRecovery() || this.#isBehindOthers
+    return this.builder.hasPendingSourceRecovery() || this.#awaitsOthers()
   }
 
   get #isWaiting(): boolean {
