@@ -3,7 +3,7 @@
 import type { Comparer } from "./comparison.js"
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
 import type { DeviceStore } from "./device/attachment.js"
-import type { KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
+import type { Checked, KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
 
 export type Row = Readonly<Record<string, unknown>>
 
@@ -150,7 +150,7 @@ export interface Client {
   query<Name extends PlainName>(name: Name): Query<RowOf<Name>>
   query<Name extends KnownName, const Options extends OptionsOf<Name>>(
     name: Name,
-    options: Options,
+    options: Checked<Name, Options>,
   ): Query<ResultOf<Name, Options>>
   query<T = Row>(name: OtherName<T>, options?: NamedQuery): Query<T>
   query<T = Row>(definition: ProxiedQuery | TableQuery): Query<T>

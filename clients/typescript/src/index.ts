@@ -13,7 +13,7 @@ import { LiveClient } from "./client.js"
 export * from "./api.js"
 export * from "./delta.js"
 export { dehydrate } from "./hydration.js"
-export type { KeyOf, OptionsOf, ParamsOf, ResultOf, RowOf, ShapeName } from "./shapes.js"
+export type { Checked, KeyOf, OptionsOf, ParamsOf, ResultOf, RowOf, ShapeName } from "./shapes.js"
 
 /** The app's named shapes, by name. The file that `sharedview types` prints adds them. */
 // biome-ignore lint/suspicious/noEmptyInterface: only an interface can be added to.

@@ -18,7 +18,7 @@ import type { LiveClient } from "./client.js"
 import { limitOf } from "./keys.js"
 import type { LiveQuery } from "./query.js"
 import { LOADING, type Opener, Session } from "./react/session.js"
-import type { KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
+import type { Checked, KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
 import type { ArgsOf, Guess, Write, Writes, WritesSnapshot } from "./writes/api.js"
 
 const Context = createContext<Session | undefined>(undefined)
@@ -61,7 +61,7 @@ type Definition = string | ProxiedQuery | TableQuery | null
 export function useQuery<Name extends PlainName>(name: Name | null): Snapshot<RowOf<Name>>
 export function useQuery<Name extends KnownName, const Options extends OptionsOf<Name>>(
   name: Name | null,
-  options: Options,
+  options: Checked<Name, Options>,
 ): Snapshot<ResultOf<Name, Options>>
 export function useQuery<T = Row>(name: OtherName<T> | null, options?: NamedQuery): Snapshot<T>
 export function useQuery<T = Row>(definition: ProxiedQuery | TableQuery | null): Snapshot<T>
@@ -84,7 +84,7 @@ type Window = { orderBy: string; limit: number }
 /** Like `useQuery`, for a list that grows. It stays one query, so no row is ever missing or twice in it. */
 export function useInfiniteQuery<Name extends KnownName, const Options extends OptionsOf<Name> & Window>(
   name: Name | null,
-  options: Options,
+  options: Checked<Name, Options>,
 ): List<ResultOf<Name, Options>>
 export function useInfiniteQuery<T = Row>(name: OtherName<T> | null, options: NamedQuery & Window): List<T>
 export function useInfiniteQuery(name: string | null, options: NamedQuery & Window): List<unknown> {

@@ -44,6 +44,23 @@ export type OptionsOf<Name> = QueryOptions &
     select?: Readonly<Record<string, string>>
   }
 
+/** TypeScript looks for no unknown properties in options whose type it infers. This refuses those relations and parameters. */
+export type Checked<Name, Options> = Options &
+  KnownRelations<Name, Options> &
+  (Options extends { params?: infer Given } ? { params?: Only<Given, ParamsOf<Name>> } : unknown)
+
+type Only<Given, Known> = { readonly [Key in Exclude<keyof Given, keyof Known>]?: never }
+
+type KnownRelations<Name, Choice> = Choice extends { include?: infer Given }
+  ? {
+      include?: {
+        [Key in keyof Given]: Key extends keyof RelationsOf<Name>
+          ? KnownRelations<Target<RelationsOf<Name>[Key]>, Given[Key]>
+          : never
+      }
+    }
+  : unknown
+
 /** The shapes that have no `request` values, and so need no options. */
 export type PlainName = { [Name in KnownName]: string extends keyof ParamsOf<Name> ? Name : never }[KnownName]
 
@@ -51,7 +68,7 @@ export type PlainName = { [Name in KnownName]: string extends keyof ParamsOf<Nam
 export type ResultOf<Name, Options = never> = [Options] extends [never]
   ? RowOf<Name>
   : Options extends { groupBy: unknown } | { select: unknown }
-    ? Flat<Parsed<Group<RowOf<Name>, Options>, Options>>
+    ? Flat<Parsed<Group<Name, Options>, Options>>
     : Nested<Name, Options, Options>
 
 type Flat<Parts> = { readonly [Key in keyof Parts]: Parts[Key] } & {}
@@ -77,20 +94,26 @@ type Related<Relation, Choice, Options> = Choice extends false | undefined
 type Aliased<Name extends string> = `${string} ${"AS" | "as"} ${Name}`
 type Unquoted<Sql> = Sql extends `"${infer Name}"` ? Name : Sql
 
-type Group<Columns, Options> = (Options extends { groupBy: readonly (infer Key)[] }
+type Group<Name, Options, Columns = RowOf<Name>> = (Options extends { groupBy: readonly (infer Key)[] }
   ? Pick<Columns, Unquoted<Key> & keyof Columns> & {
       [Item in Key & string as Item extends Aliased<infer As> ? Unquoted<As> : never]: unknown
     }
   : unknown) &
-  (Options extends { select: infer Select } ? { [Key in keyof Select]: Measure<Columns, Select[Key]> } : unknown)
+  (Options extends { select: infer Select } ? { [Key in keyof Select]: Measure<Name, Select[Key]> } : unknown)
 
-/** As in Postgres, the sum of an `int4` is an `int8`, and any other sum or average is a `numeric`, which stays text. */
-type Measure<Columns, Sql> = Sql extends `${infer Call}(${infer Argument})`
+type Measure<Name, Sql> = Sql extends `${infer Call}(${infer Argument})`
   ? Lowercase<Call> extends "count"
-    ? bigint
-    : Unquoted<Argument> extends infer Input extends keyof Columns
+    ? Part<Name, "count", bigint>
+    : Unquoted<Argument> extends infer Input extends keyof RowOf<Name>
       ? Lowercase<Call> extends "min" | "max"
-        ? Columns[Input] | null
-        : ([Lowercase<Call>, NonNullable<Columns[Input]>] extends ["sum", number] ? bigint : string) | null
+        ? Total<Part<Name, "extreme", unknown>, Input, RowOf<Name>[Input]> | null
+        : Total<Part<Name, Lowercase<Call>, Unparsed<RowOf<Name>, Lowercase<Call>>>, Input> | null
       : unknown
   : unknown
+
+type Total<Totals, Input, Otherwise = unknown> = Input extends keyof Totals ? Totals[Input] : Otherwise
+
+/** With no parsers, the sum of an `int4` is a `bigint`. Any other sum or average is a `numeric` or an interval, and stays text. */
+type Unparsed<Columns, Call> = {
+  [Key in keyof Columns]: [Call, NonNullable<Columns[Key]>] extends ["sum", number] ? bigint : string
+}

@@ -1,6 +1,6 @@
 // It is only compiled. crates/sharedview/tests/protocol/types.rs checks that shapes.ts is what `sharedview types` prints.
 
-import type { Client, Row, RowOf } from "@sharedview/client"
+import type { Checked, Client, OptionsOf, Row, RowOf, ShapeName } from "@sharedview/client"
 import { useInfiniteQuery, useMutation, useQuery } from "../../src/react.js"
 import { createWrites } from "../../src/writes.js"
 
@@ -17,19 +17,22 @@ rowsOf(client.query("by mood", { params: { mood: "calm" }, raw: true })).are<{ i
 rowsOf(client.query<{ readonly own: 1 }>("any name")).are<{ own: 1 }>(true)
 rowsOf(client.query({ table: "any" })).are<Row>(true)
 
+type Decimal = `${number}`
 const select = {
   n: "count(*)",
   small: "SUM(points)",
   large: "sum(team)",
   mean: "avg(points)",
   last: "max(due)",
+  cost: "sum(cost)",
 } as const
 rowsOf(useQuery("issues", { groupBy: ["team"], select })).are<{
   team: bigint
   n: bigint
   small: bigint | null
-  large: string | null
-  mean: string | null
+  large: Decimal | null
+  mean: Decimal | null
+  cost: Decimal | null
   last: Date | null
 }>(true)
 rowsOf(client.query("issues", { select: { n: "count(*)" } })).are<{ n: bigint }>(true)
@@ -45,6 +48,24 @@ rowsOf({ rows: member!.issue!.members }).are<RowOf<"members">>(true)
 member!.issue.id
 // @ts-expect-error: it has no such relation.
 client.query("members", { include: { isue: true } })
+// @ts-expect-error: a right relation excuses no wrong one.
+client.query("members", { include: { issue: true, isue: true } })
+// @ts-expect-error: nor does it further in.
+useQuery("members", { include: { issue: { include: { members: true, membres: { limit: 1 } } } } })
+// @ts-expect-error: it has no relations.
+useInfiniteQuery("by mood", { params: { mood: "calm" }, orderBy: "id", limit: 5, include: { members: true } })
+// @ts-expect-error: it has no such parameter.
+client.query("by mood", { params: { mood: "calm", mode: "calm" } })
+
+declare const [anyOptions, isWanted]: [OptionsOf<"members">, boolean]
+client.query("members", anyOptions)
+client.query("members", { include: { issue: isWanted } })
+client.query("members", { include: { issue: isWanted && { include: { members: true } } } })
+client.query("members", isWanted ? { include: { issue: true } } : {})
+export const wrapped = <Name extends ShapeName, const Options extends OptionsOf<Name>>(
+  name: Name,
+  options: Checked<Name, Options>,
+) => client.query<Name, Options>(name, options)
 
 // @ts-expect-error: no shape has that name.
 client.query("isues")

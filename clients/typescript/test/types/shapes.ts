@@ -15,6 +15,13 @@ declare module "@sharedview/client" {
       params: {
         mood: Value
       }
+      count: bigint
+      sum: {
+        id: bigint
+      }
+      avg: {
+        id: `${number}`
+      }
     }
     issues: {
       row: {
@@ -24,7 +31,7 @@ declare module "@sharedview/client" {
         readonly mood: "calm" | "very cross" | null
         readonly due: Date | null
         readonly points: number | null
-        readonly cost: string | null
+        readonly cost: `${number}` | null
         readonly "is done": boolean | null
         readonly grid: readonly (readonly (number | null)[])[] | null
         readonly boxes: readonly (string | null)[] | null
@@ -33,6 +40,19 @@ declare module "@sharedview/client" {
       key: "id"
       relations: {
         members: { shape: "members"; one: false }
+      }
+      count: bigint
+      sum: {
+        id: bigint
+        team: `${number}`
+        points: bigint
+        cost: `${number}`
+      }
+      avg: {
+        id: `${number}`
+        team: `${number}`
+        points: `${number}`
+        cost: `${number}`
       }
     }
     members: {
@@ -43,6 +63,13 @@ declare module "@sharedview/client" {
       key: "person" | "team"
       relations: {
         issue: { shape: "issues"; one: true }
+      }
+      count: bigint
+      sum: {
+        team: `${number}`
+      }
+      avg: {
+        team: `${number}`
       }
     }
   }

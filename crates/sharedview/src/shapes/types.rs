@@ -85,6 +85,29 @@ impl Types {
             format!("{}: {{ shape: {}; one: {} }}", property(name), quoted(&relation.shape), relation.one)
         });
         lines.extend(block("relations", relations.collect()));
+        if !self.parsers.is_empty() {
+            lines.extend(self.of_aggregates(&Vec::from_iter(columns())));
+        }
+        lines
+    }
+
+    /// An aggregate is parsed by its own type, which need not be its column's.
+    fn of_aggregates(&mut self, columns: &[&Column]) -> Vec<String> {
+        let mut lines = vec![format!("count: {}", self.of_builtin("int8"))];
+        for function in ["sum", "avg", "extreme"] {
+            let plain = columns.iter().filter(|it| it.ty.kind == TypeKind::Builtin && it.ty.dimensions == 0);
+            let results = plain.filter_map(|column| {
+                let result = match (function, &*column.ty.name) {
+                    ("extreme", "varchar") => "text",
+                    ("sum", "int2" | "int4") => "int8",
+                    ("sum" | "avg", "int2" | "int4" | "int8" | "numeric") => "numeric",
+                    ("sum" | "avg", "interval") => "interval",
+                    _ => return None,
+                };
+                Some(format!("{}: {}", property(&column.name), self.of_builtin(result)))
+            });
+            lines.extend(block(function, results.collect()));
+        }
         lines
     }
 
@@ -101,21 +124,34 @@ impl Types {
     }
 
     fn of_item(&mut self, ty: &Type, name: &str) -> String {
-        let parsed = match name {
-            "bool" => Some("boolean"),
-            "int2" | "int4" | "oid" | "float4" | "float8" => Some("number"),
-            "int8" => Some("bigint"),
-            "json" | "jsonb" => Some("unknown"),
-            _ => None,
-        };
-        let is_namesake = parsed.is_some() && ty.kind != TypeKind::Builtin;
-        let name = if is_namesake { format!("user.{name}") } else { name.to_owned() };
+        if ty.kind == TypeKind::Builtin {
+            return self.of_builtin(name);
+        }
+        let name = if parsed_by_default(name).is_some() { format!("user.{name}") } else { name.to_owned() };
+        self.given(name).unwrap_or_else(|| match &ty.kind {
+            TypeKind::Enum(labels) => union(labels.iter().map(|label| quoted(label))),
+            _ => "string".to_owned(),
+        })
+    }
+
+    fn of_builtin(&mut self, name: &str) -> String {
+        self.given(name.to_owned()).unwrap_or_else(|| parsed_by_default(name).unwrap_or("string").to_owned())
+    }
+
+    fn given(&mut self, name: String) -> Option<String> {
         let given = self.parsers.get(&name).cloned();
         self.used.insert(name);
-        given.unwrap_or_else(|| match &ty.kind {
-            TypeKind::Enum(labels) => union(labels.iter().map(|label| quoted(label))),
-            _ => parsed.filter(|_| !is_namesake).unwrap_or("string").to_owned(),
-        })
+        given
+    }
+}
+
+fn parsed_by_default(name: &str) -> Option<&'static str> {
+    match name {
+        "bool" => Some("boolean"),
+        "int2" | "int4" | "oid" | "float4" | "float8" => Some("number"),
+        "int8" => Some("bigint"),
+        "json" | "jsonb" => Some("unknown"),
+        _ => None,
     }
 }
 

@@ -360,7 +360,13 @@ async fn the_types_are_those_that_the_client_is_tested_with() {
         shapes.members = { table = "members", relations.issue = { shape = "issues", on.team = "team", one = true } }
         shapes.issues = { table = "issues", relations.members = { shape = "members", on.team = "team" } }"#;
     let expected = include_str!("../../../../clients/typescript/test/types/shapes.ts");
-    assert_eq!(with_file(&postgres, shapes, &["types", "--parser", "date=Date"]), (true, expected.into()));
+    let arguments = ["types", "--parser", "date=Date", "--parser", "numeric=`${number}`"];
+    assert_eq!(with_file(&postgres, shapes, &arguments), (true, expected.into()));
+
+    // No column is an `int8`, but a count is.
+    let moods = r#"shapes.moods = { table = "issues", columns = "id,mood" }"#;
+    let (succeeded, said) = with_file(&postgres, moods, &["types", "--parser", "int8=number"]);
+    assert!(succeeded && said.contains("count: number\n      sum: {\n        id: number\n"), "{said}");
 
     let (succeeded, said) = with_file(&postgres, shapes, &["types", "--parser", "integer=number"]);
     assert!(!succeeded && said.contains("no column has the type integer") && said.contains("int4"), "{said}");
