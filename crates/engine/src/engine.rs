@@ -289,7 +289,10 @@ impl Engine {
             subscriptions,
             views: views.count(),
             view_bytes: views.bytes() + views.private.bytes(),
-            related_bytes: views.orders.bytes() + views.private_orders.bytes() + oversized.bytes(),
+            related_bytes: views.orders.bytes()
+                + views.private_orders.bytes()
+                + views.shortcuts.bytes()
+                + oversized.bytes(),
             dropped_view_bytes: views.dropped_bytes(),
             view_history_bytes: views.history_bytes(),
             empty_group_bytes: empty.bytes(),

@@ -57,6 +57,12 @@ impl Charge {
     }
 }
 
+impl Clone for Charge {
+    fn clone(&self) -> Charge {
+        self.0.charge(self.1)
+    }
+}
+
 impl Drop for Charge {
     fn drop(&mut self) {
         self.0.0.own.fetch_sub(self.1, Relaxed);

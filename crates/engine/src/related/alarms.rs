@@ -44,7 +44,7 @@ impl<'a> Timed<'a> {
     }
 
     /// With no period, it is for the ticks that may move any row.
-    fn alarm(self, period: Option<i128>) -> Watch {
+    pub fn alarm(self, period: Option<i128>) -> Watch {
         Watch::of_value(self.family, &(self.plan.digest, self.select, period))
     }
 

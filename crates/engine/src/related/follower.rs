@@ -3,6 +3,7 @@
 //! A follower first *opens*: it asks the engine for the query's rows at a position, and counts their references. A first
 //! sync ends there. A catch-up or live delivery then takes one transaction at a time.
 
+mod look_ahead;
 mod private_steps;
 
 use std::cell::RefCell;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use sv_model::{Cursor, Group, Key, Position, Priority, Row, Xid, planted};
 
+use super::dependents::{Dependents, Suspect};
 use super::events::Candidates;
 use super::lookup::Trace;
 use super::needs::{MOST_ROWS, Read};
@@ -292,8 +294,8 @@ impl Follower {
     }
 
     /// Notes that a transaction has changed one of its groups, or else what a subquery has read.
-    pub fn note_change(&mut self, (position, xid): (Position, Xid), group: Option<ViewId>) {
-        note(&mut self.due, ((position, xid), group));
+    pub fn note_change(&mut self, transaction: (Position, Xid), watch: Watch) {
+        note(&mut self.due, (transaction, watch));
     }
 
     /// The same for a private follower's group.
@@ -366,7 +368,7 @@ impl Follower {
             }
         };
         if self.opening.is_none() && self.private.is_none() {
-            common.parties.seek_equal(self.id, tuning);
+            common.parties.seek_equal(self.id, reader.views);
         }
         self.report(outcome.0 == Turn::Finished, tuning, common);
         Ok(outcome)
@@ -415,17 +417,17 @@ impl Follower {
         common.effects.push(effect);
     }
 
-    /// What the transaction at a position has done. While it opens, that is the next so many rows entering the result.
-    fn causes(&self, position: Position, rows: usize) -> Causes<'_> {
+    /// What the transaction at a position has done to its own rows. While it opens, the next so many enter the result.
+    fn own_changes(&self, position: Position, rows: usize) -> Vec<[Option<&Row>; 2]> {
         if let Some(opening) = &self.opening {
-            let outer = opening.rows.iter().take(rows).map(|row| [None, Some(row)]).collect();
-            return Causes { position, outer, groups: &[], has_flips: false };
+            return opening.rows.iter().take(rows).map(|row| [None, Some(row)]).collect();
         }
         let first = self.outer.partition_point(|event| event.candidate.position < position);
-        let events = self.outer.range(first..).take_while(|event| event.candidate.position == position);
-        let due = self.due.get(&position);
-        let (groups, has_flips) = due.map_or((&[][..], false), |due| (&due.groups, due.has_flips));
-        Causes { position, outer: events.map(sides).collect(), groups, has_flips }
+        self.outer
+            .range(first..)
+            .take_while(|event| event.candidate.position == position)
+            .map(sides)
+            .collect()
     }
 
     /// Takes one transaction, or one part of its opening, unless views are missing.
@@ -496,28 +498,40 @@ impl Follower {
             (Goal::Page(page), Some(opening)) => page.rows_to_skip(opening.passed),
             _ => 0,
         };
-        let mut causes =
-            self.causes(position, if to_skip > 0 { to_skip.min(OPENING_ROWS) } else { OPENING_ROWS });
+        let outer =
+            self.own_changes(position, if to_skip > 0 { to_skip.min(OPENING_ROWS) } else { OPENING_ROWS });
+        let due = self.due.get(&position).filter(|_| self.opening.is_none());
         let (visible, sorted, to_read) = match private {
             Some(Private { visible, sorted, lacking, .. }) => (Some(&*visible), sorted, Some(lacking)),
             None => (None, &mut common.sorted, None),
         };
         let changed = visible.map(|visible| Vec::from_iter(visible.changed.iter().copied()));
-        match visible.zip(changed.as_ref()) {
-            Some((visible, changed)) => {
-                // A flip shows as a change to a private group, unless the filter fails on the row, which then stays.
-                causes.has_flips &= visible.has_failing_rows();
-                causes.groups = changed;
-            }
-            None => causes.has_flips |= self.has_spare_watches(plan, &common.parties),
-        }
-        let (taken, tests_all) = (causes.outer.len(), causes.has_flips && visible.is_none());
+        let suspects = match visible {
+            // A flip shows as a change to a private group, unless the filter fails on the row, which then stays.
+            Some(visible) => (!visible.has_failing_rows() || !due.is_some_and(Due::has_flips)).then(Vec::new),
+            None if self.has_spare_watches(plan, &common.parties) => None,
+            None => suspects(&[&needs.dependents], (due, position), (reader, &trace)),
+        };
+        let groups = changed.as_deref().or(due.map(|due| &due.groups[..])).unwrap_or_default();
+        let (is_private, taken, tests_all) =
+            (visible.is_some(), outer.len(), suspects.is_none() && visible.is_none());
+        let causes = Causes { position, outer, groups, suspects };
         let outcome = needs.references.work_out((reader, visible), &causes, sorted, &trace);
-        if visible.is_none() && !trace.borrow().missing.is_empty() {
-            self.look_ahead(reader, position, common, &trace);
+        if !is_private && !trace.borrow().missing.is_empty() {
+            self.look_ahead(reader, (position, outcome.as_ref().ok()), common, &trace);
         }
-        let Trace { missing, missing_from, lacking, views: read, watches, next_flip, work, pins, .. } =
-            trace.take();
+        let Trace {
+            missing,
+            missing_from,
+            lacking,
+            views: read,
+            watches,
+            mut edges,
+            next_flips,
+            work,
+            pins,
+            ..
+        } = trace.take();
         budget.charge(8 + 4 * taken + work);
         self.wanted.iter_mut().for_each(|wanted| wanted.pins = Vec::new());
         let cause = cause_at(position, &self.outer, &self.due);
@@ -553,11 +567,16 @@ impl Follower {
                 outcome.changes.iter().map(|it| common.candidates.event(&plan.plan, transaction, it));
             self.events.extend(cause.outer.iter().cloned().chain(related));
         }
-        let (mut later, mut verdict) = (Vec::from_iter(next_flip.map(|flip| (flip, None))), Ok(()));
+        if let Goal::Page(_) = self.goal {
+            edges = Vec::new();
+        }
+        let (mut later, mut verdict) = (if is_private { first_of(next_flips) } else { next_flips }, Ok(()));
+        later.sort_unstable();
+        later.dedup();
         let span =
             Span { after: position, through: if self.is_live() { views.frontier() } else { self.through } };
         common.parties.step(self.id, taken + outcome.changes.len(), |needs, is_shared| {
-            let difference = needs.apply(reader, &outcome, read);
+            let difference = needs.apply(reader, (&outcome, work), (read, edges));
             later.extend(changes_to(&difference.gained, views, span));
             verdict = needs.check_limits(reader, (position, &cause.due.groups), &difference);
             let worked = || Worked {
@@ -596,33 +615,6 @@ impl Follower {
         if has_room { Ok(()) } else { Err(Reason::NoRoomForViews) }
     }
 
-    /// Notes the views that its later transactions are likely to miss, so that one read has them all. Otherwise it could
-    /// take no more transactions in a second than it can make reads one after another.
-    fn look_ahead(
-        &self,
-        reader: Reader<'_>,
-        position: Position,
-        common: &mut Common,
-        trace: &RefCell<Trace>,
-    ) {
-        let most = &reader.plan.tuning.related_lookahead;
-        let later = std::iter::successors(self.next_after(position), |at| self.next_after(*at));
-        let positions = match self.opening {
-            Some(_) => vec![position],
-            None => Vec::from_iter(later.take_while(|at| *at <= self.through).take(most.get())),
-        };
-        most.count(positions.len() >= most.get());
-        for position in positions {
-            let causes = self.causes(position, OPENING_ROWS * most.get() / 8);
-            _ = common.parties.needs(self.id).references.work_out(
-                (reader, None),
-                &causes,
-                &mut common.sorted,
-                trace,
-            );
-        }
-    }
-
     /// Passes so many of the rows with which it opens, and their related ones.
     fn finish_part(
         &mut self,
@@ -658,7 +650,7 @@ fn changes_to<'a>(gained: &'a [Watch], views: &'a Views, span: Span) -> impl Ite
     let groups = gained.iter().filter_map(|watch| if let Watch::Rows(id) = watch { Some(*id) } else { None });
     groups.filter(|_| !planted!("related-later-change-missed")).flat_map(move |id| {
         let deltas = views.get(id).expect("it was just read").deltas_in(span);
-        deltas.map(move |delta| ((delta.position, delta.xid), Some(id)))
+        deltas.map(move |delta| ((delta.position, delta.xid), Watch::Rows(id)))
     })
 }
 
@@ -666,11 +658,26 @@ fn due_at(due: &mut BTreeMap<Position, Due>, (position, xid): (Position, Xid)) -
     due.entry(position).or_insert_with(|| Due { xid, ..Due::default() })
 }
 
-fn note(due: &mut BTreeMap<Position, Due>, (transaction, group): Notice) {
-    let due = due_at(due, transaction);
-    match group {
-        Some(view) if due.groups.last() != Some(&view) => due.groups.push(view),
-        Some(_) => {}
-        None => due.has_flips = true,
+fn note(due: &mut BTreeMap<Position, Due>, (transaction, watch): Notice) {
+    due_at(due, transaction).note(watch);
+}
+
+/// A private follower tests all its rows again at a flip, and so finds the next.
+fn first_of(flips: Vec<Notice>) -> Vec<Notice> {
+    Vec::from_iter(flips.into_iter().min())
+}
+
+/// The [suspects](Causes::suspects) of the transaction at a position.
+fn suspects(
+    dependents: &[&Dependents],
+    (due, position): (Option<&Due>, Position),
+    context: (Reader<'_>, &RefCell<Trace>),
+) -> Option<Vec<Suspect>> {
+    let mut suspects = Vec::new();
+    if let Some(Due { flips, has_unlisted_flips, .. }) = due {
+        (!has_unlisted_flips).then_some(())?;
+        dependents.iter().try_for_each(|it| it.suspects((flips, position), context, &mut suspects))?;
     }
+    suspects.sort_unstable();
+    Some(suspects)
 }

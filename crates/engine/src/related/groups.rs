@@ -6,7 +6,8 @@ use sv_model::{Key, Order, Row};
 use sv_query::EvalError;
 
 use super::lookup::Lookup;
-use super::orders::{SortedGroups, UNSORTED};
+use super::orders::{SortedGroups, Stretch, UNSORTED};
+use crate::ids::ViewId;
 use crate::views::View;
 
 /// The planner has seen a unique index, but that may since have been dropped.
@@ -14,43 +15,53 @@ const NOT_UNIQUE: EvalError = EvalError("a relation that is `one` has several ro
 
 /// Rows with their primary keys.
 pub type Found<'a> = Vec<(&'a Key, &'a Arc<Row>)>;
+/// The view of one key's rows.
+pub type Rows<'a> = (ViewId, &'a View);
 
 impl SortedGroups {
-    /// Adds the relation's rows for a key. It adds none if the key's view is missing.
+    /// Adds the relation's rows for a key. They are in order if the group has a [window](window_of).
     pub fn find<'a>(
         &mut self,
         lookup: &Lookup<'a>,
-        key: &Key,
+        group @ (_, view): Rows<'a>,
         found: &mut Found<'a>,
     ) -> Result<(), EvalError> {
-        let Some((id, view)) = lookup.group(key) else { return Ok(()) };
         let start = found.len();
-        // A private follower decides whether a filter's failure counts, and one beyond the limit does not.
-        let window =
-            limit_of(lookup).filter(|(_, limit)| *limit < view.values.len() || lookup.visible.is_some());
-        match window {
+        match window_of(lookup, view) {
             Some((order, limit))
                 if lookup.visible.is_some()
                     // Even a few texts in a collation can take long to sort.
                     || order.may_have_reserved_keys()
                     || lookup.views.tuning.sorted_group_rows.is_exceeded_by(view.values.len()) =>
             {
-                match self.first_rows(lookup, (id, view), (order, limit), found) {
-                    // The step goes on, so that one load brings all that it lacks.
-                    Err(error) if error == UNSORTED && lookup.lacks_views() => {}
-                    outcome => outcome?,
-                }
+                self.find_after(lookup, group, (order, limit, None), found)?
             }
-            _ => test_every_row((lookup, view), window, found)?,
+            window => test_every_row((lookup, group), window, found)?,
         }
         if lookup.relation.link.is_one && found.len() > start + 1 { Err(NOT_UNIQUE) } else { Ok(()) }
     }
+
+    pub fn find_after<'a>(
+        &mut self,
+        lookup: &Lookup<'a>,
+        group: Rows<'a>,
+        stretch: Stretch<'_>,
+        found: &mut Found<'a>,
+    ) -> Result<(), EvalError> {
+        match self.first_rows(lookup, group, stretch, found) {
+            // The step goes on, so that one load brings all that it lacks.
+            Err(error) if error == UNSORTED && lookup.lacks_views() => Ok(()),
+            outcome => outcome,
+        }
+    }
 }
 
-/// The relation's order and limit, unless it has an order alone.
-pub fn limit_of<'a>(lookup: &Lookup<'a>) -> Option<(&'a Order, usize)> {
+/// The relation's order and limit, unless it has an order alone, or the group has never had more rows than that.
+pub fn window_of<'a>(lookup: &Lookup<'a>, view: &View) -> Option<(&'a Order, usize)> {
     let plan = &lookup.relation.plan;
-    plan.window.as_ref().zip(plan.limit(lookup.params).filter(|limit| *limit < u32::MAX as usize))
+    let limit = plan.limit(lookup.params).filter(|limit| *limit < u32::MAX as usize);
+    // A private follower decides whether a filter's failure counts, and one beyond the limit does not.
+    plan.window.as_ref().zip(limit.filter(|limit| *limit < view.values.len() || lookup.visible.is_some()))
 }
 
 /// The row with this primary key, if the view has one at the lookup's position.
@@ -60,14 +71,14 @@ pub fn row_of<'a>(lookup: &Lookup<'a>, view: &'a View, primary_key: &Key) -> Opt
 }
 
 fn test_every_row<'a>(
-    (lookup, view): (&Lookup<'a>, &'a View),
+    (lookup, group @ (_, view)): (&Lookup<'a>, Rows<'a>),
     window: Option<(&Order, usize)>,
     found: &mut Found<'a>,
 ) -> Result<(), EvalError> {
     let start = found.len();
     for (primary_key, supports) in view.values.iter() {
         if let Some(row) = lookup.row_in(supports)
-            && lookup.includes(row)?
+            && lookup.admits(group, (primary_key, row))?
         {
             found.push((primary_key, row));
         }

@@ -4,16 +4,20 @@
 //! its caller tries again when they are loaded. It also notes what its answers depend on.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_model::value::TOO_MUCH_WORK;
-use sv_model::{Group, Key, Position, Row, Xid, planted};
+use sv_model::{Group, Key, Position, Row, planted};
 use sv_query::{EvalError, Keys, Params, Plan, RelationPlan, SelectId, Subqueries};
 
 use super::alarms::Timed;
+use super::dependents::{Dependent, Edge, Question, Source};
+use super::groups::Rows;
 use super::orders::Pin;
+use super::parties::Notice;
 use super::visible::Visible;
 use super::watches::Watch;
 use crate::budget::filter_units;
@@ -33,6 +37,8 @@ const TICKS_AHEAD: usize = 128;
 /// A select, and the place of one of its access paths.
 type Path = (SelectId, usize);
 
+type Answer = (bool, Arc<Question>);
+
 /// What some lookups have read, and what they could not.
 #[derive(Default)]
 pub struct Trace {
@@ -45,11 +51,14 @@ pub struct Trace {
     pub views: Vec<ViewId>,
     /// What the filters' subqueries have read.
     pub watches: Vec<Watch>,
-    /// The first later transaction that the views already have, and that may change a subquery's answer.
-    pub next_flip: Option<(Position, Xid)>,
+    /// What depends on each of those.
+    pub edges: Vec<Edge>,
+    /// For each, the first later transaction that the views already have, and that may change a subquery's answer.
+    pub next_flips: Vec<Notice>,
     pub work: usize,
     filter_work: usize,
     sorting_work: usize,
+    merging_work: usize,
     /// The orders that they have used.
     pub pins: Vec<Pin>,
 }
@@ -75,8 +84,16 @@ pub struct Lookup<'a> {
     trace: &'a RefCell<Trace>,
     /// Whether its answers will be relied on after the position.
     is_watched: bool,
-    /// Those that took long to find.
-    answers: RefCell<Map<(SelectId, Key), bool>>,
+    /// Whether it also notes which rows depend on its watches.
+    has_edges: bool,
+    /// What the present row or question has depended on so far.
+    sources: RefCell<Vec<Source>>,
+    /// The group that it has last tested, with how many of its rows have depended on each source.
+    tested: RefCell<(ViewId, BTreeMap<Source, usize>)>,
+    /// Whether many rows may ask what the present one does.
+    is_one_of_many: Cell<bool>,
+    /// Those that took long to find, or that many rows may ask for.
+    answers: RefCell<Map<(SelectId, Key), Answer>>,
     /// The views that each path of a subquery reads, in order.
     reached: RefCell<Vec<(Path, Rc<[ViewId]>)>>,
     /// How often it has read the clock, and for each select what the next ticks that the views already have will cross.
@@ -91,7 +108,7 @@ impl<'a> Lookup<'a> {
         position: Position,
         is_watched: bool,
     ) -> Lookup<'a> {
-        let (answers, reached, readings, crossings) = Default::default();
+        let (sources, tested, is_one_of_many, answers, reached, readings, crossings) = Default::default();
         Lookup {
             views: reader.views,
             visible,
@@ -102,11 +119,25 @@ impl<'a> Lookup<'a> {
             position,
             trace,
             is_watched,
+            has_edges: false,
+            sources,
+            tested,
+            is_one_of_many,
             answers,
             reached,
             readings,
             crossings,
         }
+    }
+
+    /// The lookups before and after a transaction.
+    pub fn around(
+        context @ (_, visible, _): (Reader<'a>, Option<&'a Visible>, &'a RefCell<Trace>),
+        index: u8,
+        position: Position,
+    ) -> [Lookup<'a>; 2] {
+        let after = Lookup { has_edges: visible.is_none(), ..Lookup::new(context, index, position, true) };
+        [Lookup::new(context, index, position.before(), false), after]
     }
 
     /// The view that has the relation's rows for a key, whether or not it is hydrated.
@@ -160,6 +191,49 @@ impl<'a> Lookup<'a> {
         Ok(self.matches(Plan::OUTER, row)? || planted!("related-filter-ignored"))
     }
 
+    /// The same for a row of a group, which is noted as depending on what its filter has read.
+    pub fn admits(
+        &self,
+        (id, view): Rows<'_>,
+        (primary_key, row): (&Key, &Arc<Row>),
+    ) -> Result<bool, EvalError> {
+        let few = self.views.tuning.few_steps.get();
+        self.is_one_of_many.set(self.has_edges && view.values.len() > few);
+        let is_included = self.includes(row);
+        let (mut tested, mut trace) = (self.tested.borrow_mut(), self.trace.borrow_mut());
+        if tested.0 != id {
+            *tested = (id, BTreeMap::new());
+        }
+        for source in self.sources.borrow_mut().drain(..) {
+            // If a good part of the group depends on it, all the rest may as well.
+            let (count, is_part) =
+                (tested.1.entry(source.clone()).or_default(), |it| it * few < view.values.len());
+            if is_part(*count) {
+                *count += 1;
+                let suspect = ((self.index, id), is_part(*count).then(|| primary_key.clone()));
+                trace.edges.push((source, Dependent::Rows(suspect)));
+            }
+        }
+        is_included
+    }
+
+    /// Asks a question again, and notes what its answer now depends on.
+    pub fn ask(&self, question: &Arc<Question>) -> Result<bool, EvalError> {
+        let answer = self.contains(question.select, &question.value);
+        self.attribute(0, &Dependent::Answer(question.clone()));
+        answer
+    }
+
+    /// Takes the sources from this index on, and notes what depends on them.
+    fn attribute(&self, start: usize, dependent: &Dependent) {
+        let mut sources = self.sources.borrow_mut();
+        self.trace.borrow_mut().edges.extend(sources.drain(start..).map(|it| (it, dependent.clone())));
+    }
+
+    fn depend_on(&self, source: Source) {
+        self.sources.borrow_mut().extend(self.has_edges.then_some(source));
+    }
+
     fn matches(&self, select: SelectId, row: &Row) -> Result<bool, EvalError> {
         self.spend(2);
         if self.trace.borrow().filter_work > MOST_FILTER_WORK {
@@ -183,10 +257,12 @@ impl<'a> Lookup<'a> {
             let mut later = ticks(clock, self.later());
             let crossings =
                 Crossings::of(&self.relation.plan.selects[select], clock, later.by_ref().take(TICKS_AHEAD));
-            self.note_flip(clock, crossings.of_any_row.first().copied().or(later.next()).map(|tick| tick.0));
+            let for_any_row = crossings.of_any_row.first().copied().or(later.next());
+            self.note_flip((clock, timed.alarm(None)), for_any_row.map(|tick| tick.0));
             crossings
         });
-        self.note_flip(clock, crossings.of_row(row).map(|tick| tick.0).min());
+        let own = timed.alarms(row).next().expect("every row has one");
+        self.note_flip((clock, own), crossings.of_row(row).map(|tick| tick.0).min());
     }
 
     pub fn spend(&self, work: usize) {
@@ -202,6 +278,15 @@ impl<'a> Lookup<'a> {
     pub fn may_sort(&self) -> bool {
         let Trace { work, sorting_work, .. } = *self.trace.borrow();
         !self.views.tuning.sorting_work.is_reached_by(sorting_work.saturating_sub(work - sorting_work))
+    }
+
+    /// Returns false once a step has compared all that it may outside [the orders](super::orders), where it cannot pause.
+    pub fn spend_on_merging(&self, work: usize) -> bool {
+        let mut trace = self.trace.borrow_mut();
+        trace.merging_work += work;
+        let is_allowed = !self.views.tuning.sorting_work.is_exceeded_by(trace.merging_work);
+        trace.work += if is_allowed { work } else { 0 };
+        is_allowed
     }
 
     pub fn pin(&self, pin: &Pin) {
@@ -227,17 +312,19 @@ impl<'a> Lookup<'a> {
         if self.is_watched {
             self.trace.borrow_mut().watches.push(watch);
         }
+        if !matches!(watch, Watch::Use(_)) {
+            self.depend_on(Source::Watch(watch));
+        }
     }
 
     fn later(&self) -> Span {
         Span { after: self.position, through: self.views.frontier() }
     }
 
-    fn note_flip(&self, view: &View, position: Option<Position>) {
+    fn note_flip(&self, (view, watch): (&View, Watch), position: Option<Position>) {
         let delta = position.filter(|_| self.is_watched).and_then(|at| view.deltas_in(Span::of(at)).next());
         if let Some(delta) = delta.filter(|_| !planted!("related-later-flip-missed")) {
-            let next = &mut self.trace.borrow_mut().next_flip;
-            *next = next.iter().copied().chain([(delta.position, delta.xid)]).min();
+            self.trace.borrow_mut().next_flips.push(((delta.position, delta.xid), watch));
         }
     }
 
@@ -245,7 +332,7 @@ impl<'a> Lookup<'a> {
         if let Some((_, known)) = self.reached.borrow().iter().find(|(path, _)| *path == (select, place)) {
             return Ok(known.clone());
         }
-        let mut ids = Vec::new();
+        let (mut ids, start) = (Vec::new(), self.sources.borrow().len());
         let mut add = |key: &Key| {
             ids.extend(self.view(self.families[select][place], key).map(|(id, _)| id));
             false
@@ -254,6 +341,7 @@ impl<'a> Lookup<'a> {
             Keys::Constant(constant) => self.params.keys(constant).iter().any(add),
             Keys::Values(inner) => self.any(inner, &mut |key| !key.has_null() && add(key))?,
         };
+        self.attribute(start, &Dependent::All);
         ids.sort_unstable();
         ids.dedup();
         ids.iter().for_each(|id| self.watch(Watch::Use(*id)));
@@ -317,28 +405,38 @@ impl Subqueries for Lookup<'_> {
 
     fn contains(&self, select: SelectId, value: &Key) -> Result<bool, EvalError> {
         let (question, began) = (|| (select, value.clone()), self.trace.borrow().work);
+        let start = self.sources.borrow().len();
         if self.relation.implied.contains(&select) {
             return Ok(true);
         } else if !self.answers.borrow().is_empty()
-            && let Some(known) = self.answers.borrow().get(&question())
+            && let Some((known, asked)) = self.answers.borrow().get(&question())
         {
+            self.depend_on(Source::Answer(asked.clone()));
             return Ok(*known);
         } else if self.relation.looked_up.contains(&select) && value.has_null() {
             return Ok(false);
         }
         let (needs_two, mut first) = (self.relation.plan.selects[select].needs_two_rows, None);
-        let mut is_found = false;
-        for view in self.holders(select, value)?.into_iter().filter_map(|id| self.views.get(id)) {
+        let (mut is_found, is_of_many) = (false, self.is_one_of_many.take());
+        for (id, view) in
+            self.holders(select, value)?.into_iter().filter_map(|id| Some((id, self.views.get(id)?)))
+        {
             self.spend(1);
             let Some(supports) = view.values.get(value.encoded()) else { continue };
-            self.note_flip(view, supports.next_flip(self.later()));
+            let is_looked_up = self.relation.looked_up.contains(&select);
+            let watch = if is_looked_up { Watch::Values(id) } else { Watch::of_value(view.family, value) };
+            self.note_flip((view, watch), supports.next_flip(self.later()));
             if self.is_supported(select, supports, |row| !needs_two || *first.get_or_insert(row) != row)? {
                 is_found = true;
                 break;
             }
         }
-        if self.views.tuning.few_steps.is_exceeded_by((self.trace.borrow().work - began) / 4) {
-            self.answers.borrow_mut().insert(question(), is_found);
+        self.is_one_of_many.set(is_of_many);
+        if self.views.tuning.few_steps.is_exceeded_by((self.trace.borrow().work - began) / 4) || is_of_many {
+            let asked = Arc::new(Question { index: self.index, select, value: value.clone() });
+            self.attribute(start, &Dependent::Answer(asked.clone()));
+            self.depend_on(Source::Answer(asked.clone()));
+            self.answers.borrow_mut().insert(question(), (is_found, asked));
         }
         Ok(is_found)
     }
@@ -352,7 +450,10 @@ impl Subqueries for Lookup<'_> {
             for &id in &*self.reached(select, place)? {
                 let view = self.views.get(id).expect("it was just reached");
                 self.watch(Watch::Values(id));
-                self.note_flip(view, view.deltas_in(self.later()).next().map(|delta| delta.position));
+                self.note_flip(
+                    (view, Watch::Values(id)),
+                    view.deltas_in(self.later()).next().map(|delta| delta.position),
+                );
                 for (value, supports) in view.values.iter() {
                     if self.is_supported(select, supports, |_| true)? && test(value) {
                         return Ok(true);

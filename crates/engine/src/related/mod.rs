@@ -10,11 +10,14 @@
 //! ```
 //!
 //! The rows of a related group are kept in a [view](crate::views), once for the node and with their versions. A follower
-//! keeps only which views it refers to. That is a cache, which it can work out again at any position, and which
+//! keeps which views it refers to, the [first rows](first_rows) of those with a limit, and [which rows depend on what a
+//! subquery has read](dependents). That is a cache, which it can work out again at any position, and which
 //! [followers with equal rows](parties) share. One that cannot use the views [keeps the rows that it may see](private).
 
 mod alarms;
+mod dependents;
 mod events;
+mod first_rows;
 mod follower;
 mod groups;
 mod lookup;
@@ -206,7 +209,7 @@ impl Followers {
                             .get_mut(&follower)
                             .expect("it is watching")
                             .follower
-                            .note_change(tick, None);
+                            .note_change(tick, alarm);
                         concerned.push(follower);
                     }
                 }
@@ -214,19 +217,19 @@ impl Followers {
             }
             let mut last = None;
             for delta in view.deltas_in(span).take_while(|_| watchers.index().uses(id)) {
-                let mut tell = |follower, group| {
+                let mut tell = |follower, watch| {
                     let entry = self.entries.get_mut(&follower).expect("it is watching");
-                    entry.follower.note_change((delta.position, delta.xid), group);
+                    entry.follower.note_change((delta.position, delta.xid), watch);
                     concerned.push(follower);
                 };
                 if last.replace(delta.position) != Some(delta.position) {
-                    watchers.of(Watch::Rows(id)).for_each(|it| tell(it, Some(id)));
-                    watchers.of(Watch::Values(id)).for_each(|it| tell(it, None));
+                    for watch in [Watch::Rows(id), Watch::Values(id)] {
+                        watchers.of(watch).for_each(|it| tell(it, watch));
+                    }
                 }
                 if !planted!("related-value-unwatched") {
-                    watchers
-                        .of_value(Watch::of_value(view.family, &delta.value), id)
-                        .for_each(|it| tell(it, None));
+                    let watch = Watch::of_value(view.family, &delta.value);
+                    watchers.of_value(watch, id).for_each(|it| tell(it, watch));
                 }
             }
         }
@@ -267,7 +270,7 @@ impl Followers {
                     let follower = &mut self.entries.get_mut(&id).expect("it is watching").follower;
                     match group {
                         Some(group) => follower.note_private_change(at, group),
-                        None => follower.note_change(at, None),
+                        None => follower.note_change(at, watch),
                     }
                     concerned.insert(id);
                 }

@@ -2,15 +2,20 @@
 
 use sv_model::Position;
 
+use super::dependents::{Dependents, Edge};
 use super::references::{Counts, Outcome, References};
 use super::watches::Watch;
 use crate::ids::{Set, ViewId};
 use crate::interface::Reason;
 use crate::probe::Reader;
 use crate::progress::Span;
+use crate::views::Views;
 
 /// A result may have this many rows in all its relations together, which bounds what is counted.
 pub const MOST_ROWS: usize = 100_000;
+
+/// Looking every row up again finds out which watches are still needed. It may take this much work for each spare one.
+const WORK_PER_SPARE_WATCH: usize = 64;
 
 #[derive(Clone, Default)]
 pub struct Needs {
@@ -21,21 +26,25 @@ pub struct Needs {
     view_bytes: usize,
     /// What the relations' subqueries have read. Some may be needed no longer.
     of_subqueries: Set<Watch>,
-    /// How many there were when they were all needed.
+    pub dependents: Dependents,
+    /// How many there were of both when they were all needed, and the work of finding that out.
     needed: usize,
+    work_for_all: usize,
 }
 
 /// What a step has done to some needs. No watch is both gained and lost.
 #[derive(Default)]
 pub struct Difference {
     former: Option<Counts>,
+    /// Those that it has replaced. What it has only added need not be undone.
+    dependents: Option<Dependents>,
     pub gained: Vec<Watch>,
     pub lost: Vec<Watch>,
 }
 
 impl Difference {
     pub fn is_empty(&self) -> bool {
-        self.former.is_none() && self.gained.is_empty() && self.lost.is_empty()
+        self.former.is_none() && self.dependents.is_none() && self.gained.is_empty() && self.lost.is_empty()
     }
 }
 
@@ -72,16 +81,17 @@ impl Needs {
         self.of_subqueries.contains(&watch)
     }
 
-    /// How many more watches its subqueries have than twice what they needed.
+    /// How many more watches and dependents its subqueries have than are worth keeping.
     pub fn spare_watches(&self) -> usize {
-        self.of_subqueries.len().saturating_sub(2 * self.needed)
+        let allowed = 2 * self.needed + self.work_for_all / WORK_PER_SPARE_WATCH;
+        (self.of_subqueries.len() + self.dependents.count()).saturating_sub(allowed)
     }
 
     pub fn apply(
         &mut self,
-        Reader { plan, .. }: Reader<'_>,
-        outcome: &Outcome<'_>,
-        read: Read,
+        Reader { views, plan, .. }: Reader<'_>,
+        (outcome, work): (&Outcome<'_>, usize),
+        (read, edges): (Read, Vec<Edge>),
     ) -> Difference {
         let (mut gained, mut lost) = (Vec::new(), Vec::new());
         let former = self.references.apply(&outcome.counts, plan.plan.relations.len(), |id, is_new| {
@@ -94,14 +104,24 @@ impl Needs {
             gained.retain(|watch| !left.remove(watch));
             lost = Vec::from_iter(left);
         }
-        self.note(read, Difference { former, gained, lost })
+        let mut dependents = None;
+        match read {
+            Read::SoFar(_) => self.work_for_all += work,
+            Read::More(_) => {}
+            Read::All(_) => {
+                dependents = Some(std::mem::take(&mut self.dependents)).filter(|it| !it.is_empty());
+                self.work_for_all = work;
+            }
+        }
+        self.dependents.add(edges, views);
+        self.note(read, Difference { former, dependents, gained, lost })
     }
 
     /// Takes on what the subqueries have read, and adds that to the difference.
     pub fn note(
         &mut self,
         read: Read,
-        Difference { former, mut gained, mut lost }: Difference,
+        Difference { former, dependents, mut gained, mut lost }: Difference,
     ) -> Difference {
         let (Read::SoFar(watches) | Read::More(watches) | Read::All(watches)) = &read;
         let mut unread =
@@ -109,19 +129,22 @@ impl Needs {
         gained.extend(watches.iter().filter(|it| self.of_subqueries.insert(**it) && !unread.remove(it)));
         lost.extend(unread);
         if !matches!(read, Read::More(_)) {
-            self.needed = self.of_subqueries.len();
+            self.needed = self.of_subqueries.len() + self.dependents.count();
         }
-        Difference { former, gained, lost }
+        Difference { former, dependents, gained, lost }
     }
 
-    pub fn undo(&mut self, Difference { former, gained, lost }: &Difference) {
+    pub fn undo(&mut self, Difference { former, dependents, gained, lost }: &Difference) {
+        dependents.iter().for_each(|former| self.dependents = former.clone());
         former.iter().for_each(|counts| _ = self.references.apply(counts, 0, |_, _| ()));
         gained.iter().for_each(|watch| _ = self.of_subqueries.remove(watch));
         self.of_subqueries.extend(lost.iter().filter(|watch| !matches!(watch, Watch::Rows(_))));
     }
 
     /// Takes on what the subqueries of equal references have read, and returns the watches that are new.
-    pub fn absorb(&mut self, other: Needs) -> Vec<Watch> {
+    pub fn absorb(&mut self, other: Needs, views: &Views) -> Vec<Watch> {
+        self.references.keep_common_first_rows(&other.references);
+        self.dependents.absorb(other.dependents, views);
         other.of_subqueries.into_iter().filter(|watch| self.of_subqueries.insert(*watch)).collect()
     }
 

@@ -4,12 +4,13 @@
 //! done, and it [pins](Pin) them meanwhile. Any other order may be dropped to make room.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use sv_model::{Key, Order, Position, Row, SortKey, planted};
 use sv_query::{Digest, EvalError};
 
-use super::groups::{Found, row_of};
+use super::groups::{Found, Rows, row_of};
 use super::lookup::Lookup;
 use crate::ids::{Map, ViewId};
 use crate::meter::{Charge, Meter};
@@ -24,7 +25,9 @@ pub const NO_ROOM: EvalError = EvalError("there is no room to sort the related r
 pub type Pin = Arc<()>;
 
 /// It has its row's primary key. A sort key is unique only at one position, since the keys 1.0 and 1.00 share one.
-type Place = (SortKey, Key);
+pub type Place = (SortKey, Key);
+/// So many rows in an order, from its start or after a place.
+pub type Stretch<'o> = (&'o Order, usize, Option<&'o Place>);
 
 /// An order that has too few places is made again with this many times more.
 const GROWTH: usize = 16;
@@ -149,23 +152,29 @@ impl Sorted {
     /// Adds the first rows that pass the filter. Returns false if more are needed from beyond its end.
     fn first_rows<'a>(
         &mut self,
-        (lookup, view): (&Lookup<'a>, &'a View),
-        (order, limit): (&Order, usize),
+        (lookup, group @ (_, view)): (&Lookup<'a>, Rows<'a>),
+        (order, limit, after): Stretch<'_>,
         found: &mut Found<'a>,
     ) -> Result<bool, EvalError> {
-        for (_, row) in self.unsortable.iter().filter_map(|primary_key| row_of(lookup, view, primary_key)) {
-            if lookup.includes(row)? {
+        for it @ (_, row) in
+            self.unsortable.iter().filter_map(|primary_key| row_of(lookup, view, primary_key))
+        {
+            if lookup.admits(group, it)? {
                 order.key(row)?;
             }
         }
         let (end, mut deleted) = (found.len() + limit, Vec::new());
-        for entry @ (place, primary_key) in &self.places {
+        for entry @ (place, primary_key) in
+            self.places.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+        {
             if found.len() == end {
                 break;
             }
             lookup.spend(4 + place.bytes() / 256);
             match row_of(lookup, view, primary_key) {
-                Some(it) if order.key(it.1).as_ref() == Ok(place) && lookup.includes(it.1)? => found.push(it),
+                Some(it) if order.key(it.1).as_ref() == Ok(place) && lookup.admits(group, it)? => {
+                    found.push(it)
+                }
                 None if view.values.get(primary_key.encoded()).is_none() => deleted.push(entry.clone()),
                 _ => {}
             }
@@ -212,8 +221,8 @@ impl SortedGroups {
     pub fn first_rows<'a>(
         &mut self,
         lookup: &Lookup<'a>,
-        (id, view): (ViewId, &'a View),
-        (order, limit): (&Order, usize),
+        (id, view): Rows<'a>,
+        stretch @ (order, limit, _): Stretch<'_>,
         found: &mut Found<'a>,
     ) -> Result<(), EvalError> {
         let (name, start) = ((id, lookup.relation.plan.format), found.len());
@@ -227,7 +236,7 @@ impl SortedGroups {
             }
             lookup.pin(&sorted.pin);
             let has_all = (sorted.sort(lookup, view, order))
-                .and_then(|()| sorted.first_rows((lookup, view), (order, limit), found));
+                .and_then(|()| sorted.first_rows((lookup, (id, view)), stretch, found));
             if has_all == Ok(false) {
                 found.truncate(start);
                 *sorted = Sorted::begin(lookup, view, sorted.most_places * GROWTH, sorted.pin.clone());

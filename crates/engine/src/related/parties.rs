@@ -17,10 +17,11 @@ use sv_model::{Key, Position, Row, Xid, planted};
 use sv_query::Params;
 
 use super::needs::{Difference, Needs};
+use super::references::References;
 use super::watches::{Watch, Watchers};
 use crate::event::{Event, Operation};
 use crate::ids::{FamilyId, Map, PlanId, RequestId, Set, ViewId};
-use crate::tuning::Tuning;
+use crate::views::Views;
 
 new_key_type! {
     pub struct PartyId;
@@ -28,15 +29,36 @@ new_key_type! {
 
 /// A plan, and the constants of its relations.
 pub type Kind = (PlanId, Vec<Params>);
-/// A transaction, and the group that it has changed. Without one, it has changed what a subquery has read.
-pub type Notice = ((Position, Xid), Option<ViewId>);
+/// A transaction, and a watch that it has rung.
+pub type Notice = ((Position, Xid), Watch);
+
+/// Each follower lists up to this many of one transaction's flips. With more, it looks all its rows up again.
+const MOST_FLIPS: usize = 1024;
 
 /// The changes to views that a transaction has made.
 #[derive(Clone, Default, PartialEq)]
 pub struct Due {
     pub xid: Xid,
     pub groups: SmallVec<[ViewId; 2]>,
-    pub has_flips: bool,
+    /// The subqueries' watches that it has rung, in order.
+    pub flips: SmallVec<[Watch; 1]>,
+    pub has_unlisted_flips: bool,
+}
+
+impl Due {
+    pub fn note(&mut self, watch: Watch) {
+        if let Watch::Rows(view) = watch {
+            self.groups.extend((self.groups.last() != Some(&view)).then_some(view));
+        } else if self.flips.len() == MOST_FLIPS || self.has_unlisted_flips {
+            (self.flips, self.has_unlisted_flips) = (SmallVec::new(), true);
+        } else if let Err(place) = self.flips.binary_search(&watch) {
+            self.flips.insert(place, watch);
+        }
+    }
+
+    pub fn has_flips(&self) -> bool {
+        self.has_unlisted_flips || !self.flips.is_empty()
+    }
 }
 
 /// A transaction as one follower sees it.
@@ -202,6 +224,11 @@ impl Parties {
         &self.all[self.of_member[&member]].needs
     }
 
+    /// The same references, for a member that will leave them as they were.
+    pub fn references_to_try(&mut self, member: RequestId) -> &mut References {
+        &mut self.all[self.of_member[&member]].needs.references
+    }
+
     /// Takes the member past the step that another has worked out for this cause, if there is one.
     pub fn copy<T>(
         &mut self,
@@ -312,7 +339,7 @@ impl Parties {
     }
 
     /// Merges the member's party with an equal one, or else lets such a one find it. The member must have opened.
-    pub fn seek_equal(&mut self, member: RequestId, tuning: &Tuning) {
+    pub fn seek_equal(&mut self, member: RequestId, views: &Views) {
         let id = self.of_member[&member];
         let party = &self.all[id];
         let Some((plan, constants)) = party.kind.as_ref().filter(|_| party.listed_as.is_none()) else {
@@ -326,13 +353,14 @@ impl Parties {
         if other_id == id {
             self.all[id].listed_as = Some(hash);
         } else if party.steps.is_empty()
-            && !tuning.party_debt.is_exceeded_by(party.debt)
-            && (&party.kind, &party.needs.references) == (&other.kind, &other.needs.references)
+            && !views.tuning.party_debt.is_exceeded_by(party.debt)
+            && party.kind == other.kind
+            && party.needs.references.has_same_rows(&other.needs.references)
         {
             let Party { needs, members, .. } = self.dissolve(id);
             let other = &mut *self.all[other_id];
             for watch in
-                other.needs.absorb(needs).into_iter().filter(|it| other.lingering.remove(it).is_none())
+                other.needs.absorb(needs, views).into_iter().filter(|it| other.lingering.remove(it).is_none())
             {
                 self.watchers.add(watch, other_id);
             }

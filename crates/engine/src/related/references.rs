@@ -2,7 +2,7 @@
 //!
 //! A relation is a set: the union of its rows for each key that at least one parent has. So its rows change only if a key
 //! gains its first parent or loses its last, if a group changes, or if a subquery of the relation's filter does. In each
-//! case the rows are looked up before and after the transaction, and compared.
+//! case the rows that it concerns are looked up before and after the transaction, and compared.
 
 use std::cell::RefCell;
 use std::hash::BuildHasher;
@@ -11,7 +11,9 @@ use std::sync::Arc;
 use sv_model::{Key, Position, Row, planted};
 use sv_query::EvalError;
 
-use super::groups::{Found, limit_of, row_of};
+use super::dependents::Suspect;
+use super::first_rows::FirstRows;
+use super::groups::{Found, Rows, row_of, window_of};
 use super::lookup::{Lookup, Trace};
 use super::orders::SortedGroups;
 use super::visible::Visible;
@@ -20,13 +22,15 @@ use crate::probe::Reader;
 use crate::progress::Span;
 
 /// A relation's index in its plan, and the view of one of its groups.
-type Reference = (u8, ViewId);
+pub type Reference = (u8, ViewId);
 
 /// How many parents each group has. No row is kept.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default)]
 pub struct References {
     checksum: u64,
     parents: Map<Reference, u32>,
+    /// For some of the large groups that have a limit.
+    first_rows: Map<Reference, Arc<FirstRows>>,
     /// How many rows the result has, in all its relations.
     pub rows: usize,
 }
@@ -38,8 +42,8 @@ pub struct Causes<'a> {
     pub outer: Vec<[Option<&'a Row>; 2]>,
     /// The groups that it has changed.
     pub groups: &'a [ViewId],
-    /// Whether it may have changed the answer of a subquery.
-    pub has_flips: bool,
+    /// The rows for which it may have changed a subquery's answer, in order. `None` means any row.
+    pub suspects: Option<Vec<Suspect>>,
 }
 
 pub struct Change<'a> {
@@ -55,10 +59,11 @@ pub struct Outcome<'a> {
     pub counts: Counts,
 }
 
-/// The numbers of parents that differ from some references, and the number of rows.
+/// The numbers of parents and the first rows that differ from some references, and the number of rows.
 #[derive(Default)]
 pub struct Counts {
     parents: Vec<(Reference, u32)>,
+    first_rows: Vec<(Reference, Option<Arc<FirstRows>>)>,
     rows: usize,
 }
 
@@ -76,6 +81,15 @@ impl References {
         (self.checksum, self.rows)
     }
 
+    pub fn has_same_rows(&self, other: &References) -> bool {
+        (self.rows, &self.parents) == (other.rows, &other.parents)
+    }
+
+    /// Followers with the same references may be at different positions, at which their groups had different rows.
+    pub fn keep_common_first_rows(&mut self, other: &References) {
+        self.first_rows.retain(|reference, own| other.first_rows.get(reference) == Some(own));
+    }
+
     /// Takes on new counts, and returns the former ones if they differ. `note` is told of each view that has gained its
     /// first reference, or lost its last.
     pub fn apply(
@@ -84,8 +98,15 @@ impl References {
         relations: usize,
         mut note: impl FnMut(ViewId, bool),
     ) -> Option<Counts> {
+        let rows = std::mem::replace(&mut self.rows, counts.rows);
         let mut former =
-            Counts { parents: counts.parents.clone(), rows: std::mem::replace(&mut self.rows, counts.rows) };
+            Counts { parents: counts.parents.clone(), first_rows: counts.first_rows.clone(), rows };
+        for (reference, first_rows) in &mut former.first_rows {
+            *first_rows = match first_rows.take() {
+                Some(new) => self.first_rows.insert(*reference, new),
+                None => self.first_rows.remove(reference),
+            };
+        }
         for (reference, count) in &mut former.parents {
             let (reference @ (index, view), after) = (*reference, *count);
             let before = match after {
@@ -100,7 +121,9 @@ impl References {
                 note(view, after > 0);
             }
         }
-        Some(former).filter(|former| !former.parents.is_empty() || former.rows != self.rows)
+        Some(former).filter(|former| {
+            !former.parents.is_empty() || !former.first_rows.is_empty() || former.rows != self.rows
+        })
     }
 
     /// Works out a transaction, and changes nothing. The outcome is good only if the trace has no missing view.
@@ -122,15 +145,13 @@ impl References {
             }
             keys.retain(|(key, _)| !key.has_null());
             let has_changed = |view: &ViewId| self.parents.contains_key(&(index, *view));
-            if keys.is_empty() && !causes.has_flips && !causes.groups.iter().any(has_changed) {
+            let has_suspects =
+                causes.suspects.as_ref().is_none_or(|all| all.iter().any(|it| it.0.0 == index));
+            if keys.is_empty() && !has_suspects && !causes.groups.iter().any(has_changed) {
                 continue;
             }
-            let lookups =
-                [(causes.position.before(), false), (causes.position, true)].map(|(position, is_watched)| {
-                    Lookup::new((reader, visible, trace), index, position, is_watched)
-                });
-            let found =
-                self.look_up((index, &lookups), (causes, keys), sorted, &mut outcome.counts.parents)?;
+            let lookups = Lookup::around((reader, visible, trace), index, causes.position);
+            let found = self.look_up((index, &lookups), (causes, keys), sorted, &mut outcome.counts)?;
             if let Some(order) = &relation.plan.window {
                 found[1].iter().try_for_each(|(_, row)| order.check(row))?;
             }
@@ -149,7 +170,7 @@ impl References {
         (index, lookups): (u8, &[Lookup<'a>; 2]),
         (causes, mut keys): (&Causes<'_>, Vec<(Key, i32)>),
         sorted: &mut SortedGroups,
-        parents: &mut Vec<(Reference, u32)>,
+        counts: &mut Counts,
     ) -> Result<[Found<'a>; 2], EvalError> {
         let (now, mut found, mut left) = (&lookups[1], [Found::new(), Found::new()], Vec::new());
         keys.sort_unstable();
@@ -162,37 +183,124 @@ impl References {
             let before = view.and_then(|view| self.parents.get(&(index, view))).copied().unwrap_or(0);
             let after = before.saturating_add_signed(gain);
             if before == 0 && after > 0 {
-                sorted.find(now, key, &mut found[1])?;
+                if let Some(group) = now.group(key) {
+                    self.find_now((index, now), group, sorted, (&mut found[1], counts))?;
+                }
             } else if before > 0 && (after == 0 || gain < 0 && planted!("related-row-leaves-early")) {
-                sorted.find(&lookups[0], key, &mut found[0])?;
+                if let Some(group) = lookups[0].group(key) {
+                    self.find_before((index, &lookups[0]), group, sorted, &mut found[0])?;
+                }
+                view.into_iter().for_each(|view| self.set_first_rows((index, view), None, counts));
                 left.extend(view);
             }
-            parents.extend(view.map(|view| ((index, view), after)));
+            counts.parents.extend(view.map(|view| ((index, view), after)));
         }
         left.sort_unstable();
-        let has_flips = causes.has_flips && now.relation.plan.selects.len() > 1;
-        let mut stayed = match has_flips {
+        let tests_all = causes.suspects.is_none() && now.relation.plan.selects.len() > 1;
+        let suspects = causes.suspects.as_deref().unwrap_or_default();
+        let mut stayed = match tests_all {
             true => Vec::from_iter(self.parents.keys().filter(|it| it.0 == index).map(|it| it.1)),
-            false => causes.groups.to_vec(),
+            false => suspects
+                .iter()
+                .filter(|it| it.0.0 == index)
+                .map(|it| it.0.1)
+                .chain(causes.groups.iter().copied())
+                .collect(),
         };
         stayed.retain(|id| self.parents.contains_key(&(index, *id)) && left.binary_search(id).is_err());
         stayed.sort_unstable();
         stayed.dedup();
-        for view in stayed.into_iter().map(|id| now.group_by_id(id)) {
-            for (lookup, found) in lookups.iter().zip(&mut found) {
-                if has_flips || limit_of(now).is_some() || now.relation.link.is_one {
-                    sorted.find(lookup, &view.key, found)?;
-                } else if lookup.group(&view.key).is_some() {
-                    let deltas = view.deltas_in(Span::of(causes.position));
-                    let mut changed = Vec::from_iter(deltas.filter_map(|it| row_of(lookup, view, &it.value)));
-                    changed.dedup_by_key(|(primary_key, _)| *primary_key);
-                    for (primary_key, row) in changed {
-                        found.extend(lookup.includes(row)?.then_some((primary_key, row)));
-                    }
-                }
+        for id in stayed {
+            let view = now.group_by_id(id);
+            if lookups.each_ref().map(|lookup| lookup.group(&view.key).is_none()).contains(&true) {
+                continue;
             }
+            let own = suspects[suspects.partition_point(|it| it.0 < (index, id))..].iter();
+            let own = own.take_while(|it| it.0 == (index, id)).map(|(_, row)| row.as_ref());
+            let changed = view.deltas_in(Span::of(causes.position)).map(|it| Some(&it.value));
+            let rows = (!tests_all).then(|| own.chain(changed).collect()).flatten();
+            self.compare_group((index, lookups), ((id, view), rows), sorted, (&mut found, counts))?;
         }
         Ok(found)
+    }
+
+    /// Adds the rows of a group that stays, before and after. If it is given primary keys, no other row has changed.
+    fn compare_group<'a>(
+        &self,
+        (index, lookups @ [before, now]): (u8, &[Lookup<'a>; 2]),
+        (group @ (id, view), mut rows): (Rows<'a>, Option<Vec<&Key>>),
+        sorted: &mut SortedGroups,
+        (found, counts): (&mut [Found<'a>; 2], &mut Counts),
+    ) -> Result<(), EvalError> {
+        if let Some(rows) = &mut rows {
+            rows.sort_unstable();
+            rows.dedup();
+        }
+        match (rows, window_of(now, view), self.first_rows.get(&(index, id))) {
+            (Some(rows), None, _) if !now.relation.link.is_one => {
+                for (lookup, found) in lookups.iter().zip(found) {
+                    for row in rows.iter().filter_map(|key| row_of(lookup, view, key)) {
+                        found.extend(lookup.admits(group, row)?.then_some(row));
+                    }
+                }
+                self.set_first_rows((index, id), None, counts);
+                return Ok(());
+            }
+            (Some(rows), Some(window), Some(first)) => {
+                if let Some((keys, has_all)) =
+                    first.change((lookups, group), window, (&rows, sorted), found)?
+                {
+                    self.set_first_rows((index, id), FirstRows::keep(now, keys, has_all), counts);
+                    return Ok(());
+                }
+            }
+            _ => {}
+        }
+        self.find_before((index, before), group, sorted, &mut found[0])?;
+        self.find_now((index, now), group, sorted, (&mut found[1], counts))
+    }
+
+    /// Adds the rows that a group had before the transaction.
+    fn find_before<'a>(
+        &self,
+        (index, before): (u8, &Lookup<'a>),
+        group @ (id, view): Rows<'a>,
+        sorted: &mut SortedGroups,
+        found: &mut Found<'a>,
+    ) -> Result<(), EvalError> {
+        match self.first_rows.get(&(index, id)).zip(window_of(before, view)) {
+            Some((first, (_, limit))) => first.find(before, group, limit, found),
+            None => sorted.find(before, group, found)?,
+        }
+        Ok(())
+    }
+
+    /// Adds those that it has after the transaction, and keeps them if they are the first of many.
+    fn find_now<'a>(
+        &self,
+        (index, now): (u8, &Lookup<'a>),
+        group @ (id, view): Rows<'a>,
+        sorted: &mut SortedGroups,
+        (found, counts): (&mut Found<'a>, &mut Counts),
+    ) -> Result<(), EvalError> {
+        let start = found.len();
+        sorted.find(now, group, found)?;
+        let is_large = now.visible.is_none() && view.values.len() > now.views.tuning.sorted_group_rows.get();
+        // Only a lookup of the whole group finds out that a relation is not `one`.
+        let window =
+            window_of(now, view).filter(|(_, limit)| is_large && (*limit == 1 || !now.relation.link.is_one));
+        let first = window.and_then(|(_, limit)| {
+            let keys = found[start..].iter().map(|(key, _)| (*key).clone());
+            FirstRows::keep(now, keys.collect(), found.len() - start < limit)
+        });
+        self.set_first_rows((index, id), first, counts);
+        Ok(())
+    }
+
+    fn set_first_rows(&self, reference: Reference, new: Option<Arc<FirstRows>>, counts: &mut Counts) {
+        if self.first_rows.get(&reference) != new.as_ref() {
+            counts.first_rows.push((reference, new));
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use crate::tuning::Tuning;
 /// What a watch takes in the index and in its party.
 const WATCH_BYTES: usize = 48;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Watch {
     /// The view has a group of related rows.
     Rows(ViewId),

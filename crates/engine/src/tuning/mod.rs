@@ -50,6 +50,11 @@ impl Limits {
         self.view_bytes / 4
     }
 
+    /// What followers keep so that a change visits only the related rows that it concerns.
+    pub(crate) fn shortcut_bytes(&self) -> usize {
+        self.view_bytes / 4
+    }
+
     /// The groups that subscriptions keep for themselves, since they have too many hidden rows to share.
     pub(crate) fn private_bytes(&self) -> usize {
         self.view_bytes / 2

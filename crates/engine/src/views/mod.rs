@@ -36,7 +36,7 @@ use crate::budget::Budget;
 use crate::ids::{FamilyId, Map, ViewId};
 use crate::index::Index;
 use crate::key_map::Entries;
-use crate::meter::Meter;
+use crate::meter::{Charge, Meter};
 use crate::plan::SharedPlan;
 use crate::progress::Span;
 use crate::tuning::Tuning;
@@ -87,6 +87,8 @@ pub struct Views {
     pub orders: Meter,
     /// The same for private groups, whose followers cannot drop shared orders to make room.
     pub private_orders: Meter,
+    /// Counts what all followers keep about their related rows, and could do without.
+    pub shortcuts: Meter,
     pub long_rows: LongRows,
     pub tuning: Arc<Tuning>,
 }
@@ -106,6 +108,12 @@ impl Views {
 
     pub fn bytes(&self) -> usize {
         self.value_bytes + self.history_bytes()
+    }
+
+    /// It is `None` if there is no room.
+    pub fn charge_for_shortcut(&self, bytes: usize) -> Option<Charge> {
+        let has_room = self.shortcuts.bytes() + bytes <= self.tuning.limits.shortcut_bytes();
+        has_room.then(|| self.shortcuts.charge(bytes))
     }
 
     pub fn dropped_bytes(&self) -> usize {

@@ -21,6 +21,7 @@ mod node;
 mod predicate;
 mod random;
 mod related_rows;
+mod related_work;
 #[path = "../../../../tools/testing/simulation/src/relations.rs"]
 mod relations;
 mod resumed_windows;

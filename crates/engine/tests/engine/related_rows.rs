@@ -66,7 +66,7 @@ pub fn refusal(node: &Node) -> Option<Reason> {
         .find_map(|it| if let Effect::Refused { reason, .. } = it { Some(*reason) } else { None })
 }
 
-fn first_sync(node: &mut Node, subscription: SubscriptionId) {
+pub fn first_sync(node: &mut Node, subscription: SubscriptionId) {
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
     node.effects.clear();
     node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });

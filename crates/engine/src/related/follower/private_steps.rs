@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use sv_model::Position;
 
-use super::{Common, Follower, Wait, due_at, note};
+use super::{Common, Follower, Wait, due_at, first_of, note};
 use crate::budget::{Budget, Turn};
 use crate::interface::{LATEST, Reason};
 use crate::plan::SharedPlan;
@@ -26,7 +26,7 @@ impl Follower {
     ) -> Result<Option<Wait>, Reason> {
         let parties = &mut common.parties;
         if private.begin_step(position)
-            && (self.due.get(&position).is_some_and(|due| due.has_flips)
+            && (self.due.get(&position).is_some_and(|due| due.has_flips())
                 || self.has_spare_watches(plan, parties))
         {
             self.watch(Read::All(private.reread(position)), parties);
@@ -37,10 +37,10 @@ impl Follower {
         private.next_change().into_iter().for_each(|transaction| _ = due_at(&mut self.due, transaction));
         let trace = RefCell::default();
         let turn = private.advance(reader, (position, self.through), &trace, budget)?;
-        let Trace { missing, missing_from, views: read, watches, next_flip, work, .. } = trace.take();
+        let Trace { missing, missing_from, views: read, watches, next_flips, work, .. } = trace.take();
         budget.charge(8 + work);
         // The log goes on between its turns, so it cannot leave these to the end of the step.
-        next_flip.into_iter().for_each(|flip| note(&mut self.due, (flip, None)));
+        first_of(next_flips).into_iter().for_each(|flip| note(&mut self.due, flip));
         let watches = self.bounded(watches, private, plan, parties);
         let is_of_all = self.is_opening() || private.reread_at == Some(position);
         self.watch(if is_of_all { Read::SoFar(watches) } else { Read::More(watches) }, parties);
