@@ -399,6 +399,7 @@ impl Cohort {
             params: &params,
             in_order,
             listed: Default::default(),
+            proving_work: Default::default(),
         };
         let changed = reading.reach.changed_in(&shared.views, span);
         let changed =

@@ -16,6 +16,7 @@
 
 mod by_time;
 mod shared_flips;
+mod touches;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,6 +92,8 @@ pub struct Locator<'a> {
     pub in_order: Option<&'a [Group]>,
     /// How many of the views' values it has listed so far.
     pub listed: Cell<usize>,
+    /// What it has spent on finding out which deltas are only [touches].
+    pub proving_work: Cell<usize>,
 }
 
 /// The subscriptions whose moves were not located.
@@ -167,23 +170,23 @@ impl<'a> Locator<'a> {
                 ));
                 continue;
             }
-            let select = plan.select_of(path);
+            let (select, flips) = (plan.select_of(path), self.flipped(&(path, key.clone()), view));
             let (names_rows, others) = match plan.outer_term(select) {
                 Some((_, index)) if self.in_order.is_some() && plan.only_index() != Some(index) => {
                     (false, None)
                 }
                 Some((term, _)) if plan.term(term).ignores_nulls() => (true, Some(Vec::new())),
                 Some((term, index)) if term == select && index.by.0.len() == 1 => {
-                    (true, Some(self.beyond_own_group(view)))
+                    (true, Some(self.beyond_own_group(view, &flips)))
                 }
                 _ => (false, None),
             };
-            let others = others.unwrap_or_else(|| self.flipped(view).collect());
+            let others = others.unwrap_or_else(|| flips.clone());
             unnamed.extend(
                 (!others.is_empty()).then(|| ((path, key.clone()), others.into_iter().cloned().collect())),
             );
             if names_rows {
-                named.push((self.flipped(view).collect(), vec![(path, key)]));
+                named.push((flips, vec![(path, key)]));
             }
         }
         // Users who join a team one commit at a time flip the same value, each at a position of their own.
@@ -205,6 +208,7 @@ impl<'a> Locator<'a> {
         }
         located.extend(self.by_subquery(&unnamed, &mut memos, &mut failures));
         located.retain(|it| !it.needs.is_empty());
+        budget.charge(self.proving_work.get());
         budget.charge(
             memos.values_mut().map(Memo::take_steps).chain(located.iter().map(|it| 4 * it.needs.len())).sum(),
         );
@@ -259,18 +263,17 @@ impl<'a> Locator<'a> {
         if self.listed.get() < most { most } else { most / SHORT_LISTS_PER_STEP }
     }
 
-    /// The deltas that may have flipped their values for somebody.
-    fn flipped(&self, view: &'a View) -> impl Iterator<Item = &'a Delta> + use<'a> {
-        view.deltas_in(self.span).filter(|delta| view.is_flip(delta))
-    }
-
     /// Under negation a value affects rows outside its own group if it is NULL, or if the result is otherwise
     /// empty, since `NULL NOT IN` nothing is true. The result is not empty if the view always has another row
     /// that every subscription's filter treats alike.
-    fn beyond_own_group(&self, view: &'a View) -> Vec<&'a Delta> {
-        let mut sometimes_absent = Set::from_iter(self.flipped(view).map(|delta| delta.rest.clone()));
+    fn beyond_own_group(&self, view: &View, flips: &[&'a Delta]) -> Vec<&'a Delta> {
+        let mut sometimes_absent = Set::from_iter(flips.iter().map(|delta| delta.rest.clone()));
         view.keep_sometimes_absent(&mut sometimes_absent, self.span);
-        self.flipped(view).filter(|it| it.value.has_null() || sometimes_absent.contains(&it.rest)).collect()
+        flips
+            .iter()
+            .copied()
+            .filter(|it| it.value.has_null() || sometimes_absent.contains(&it.rest))
+            .collect()
     }
 
     /// The cheaper of the first two ways. All the views have these flips, which are in order.

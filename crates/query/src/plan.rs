@@ -113,6 +113,14 @@ impl Plan {
             .collect()
     }
 
+    /// Those that a subquery's filter reads itself, and not through a subquery of its own.
+    pub fn own_constants<'p>(&self, select: SelectId, params: &'p Params) -> Vec<&'p [Key]> {
+        let children =
+            self.selects.iter().filter(|it| it.term.as_ref().is_some_and(|term| term.parent == select));
+        let is_own = |number: &usize| !children.clone().any(|child| child.constants.contains(number));
+        self.selects[select].constants.clone().filter(is_own).map(|number| &*params.all()[number]).collect()
+    }
+
     /// A subscription's constants, apart from those of some of the subqueries.
     pub fn constants_outside(&self, params: &Params, subqueries: &[SelectId]) -> Vec<Box<[Key]>> {
         let is_inside =

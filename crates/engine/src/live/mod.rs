@@ -381,6 +381,7 @@ impl Pipeline {
             params: &params,
             in_order: None,
             listed: Default::default(),
+            proving_work: Default::default(),
         };
         let (mut spent, mut views) = (Budget::new(0), Vec::from_iter(views.iter().cloned()));
         let joins = route_joins(shared, (self.plan, span), &mut views, (&self.meter, &mut spent));

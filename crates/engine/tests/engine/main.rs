@@ -38,3 +38,4 @@ mod threads;
 mod ticks;
 #[path = "../../../../tools/testing/simulation/src/totals.rs"]
 mod totals;
+mod touches;
