@@ -50,6 +50,18 @@ impl Writes {
 
 /// Routing cannot pause, and takes each row once for each move that needs it. Past this many repeats, live readers catch up.
 const MOST_REPEATS: usize = 1 << 17;
+/// The same for all of a plan's reads together. With more in hand, the node would hold the log until it had delivered them.
+const MOST_REPEATS_OF_PLAN: usize = 2 * MOST_REPEATS;
+/// Repeats are foreseen from one row in so many, and from no more than so many rows of a page.
+const ROWS_PER_SAMPLE: usize = 64;
+const MOST_SAMPLES: usize = 128;
+
+/// How many more moves than one need a page's average row: those of its own read, and those of all the plan's.
+#[derive(Default)]
+pub struct Overlap {
+    own: f64,
+    of_plan: f64,
+}
 
 /// The number of one of the [`Located`] moves that share the read.
 type Cause = usize;
@@ -73,6 +85,8 @@ pub struct MovedRows {
     bytes: usize,
     /// How many of those are of a row that was found already.
     repeats: usize,
+    /// About how often the plan's moves will repeat the rows that it has read.
+    repeats_of_plan: usize,
     limit_bytes: usize,
     /// Moves have quotas, and are cut short, only for an operator with an [order](Operator::order).
     quotas: Option<MoveQuotas>,
@@ -120,6 +134,7 @@ impl MovedRows {
             found,
             bytes: 0,
             repeats: 0,
+            repeats_of_plan: 0,
             limit_bytes,
             quotas,
             cuts,
@@ -176,6 +191,7 @@ impl MovedRows {
             found: take_from(&mut self.found, list),
             bytes: 0,
             repeats: 0,
+            repeats_of_plan: 0,
             limit_bytes: self.limit_bytes,
             quotas: self.quotas.as_mut().map(|quotas| quotas.split_off(cause)),
             cuts: take_from(&mut self.cuts, list),
@@ -212,7 +228,7 @@ impl MovedRows {
     }
 
     pub fn is_too_much_to_route(&self) -> bool {
-        self.repeats > MOST_REPEATS
+        self.repeats > MOST_REPEATS || self.repeats_of_plan > MOST_REPEATS_OF_PLAN
     }
 
     pub fn end(&self) -> &Progress {
@@ -232,8 +248,56 @@ impl MovedRows {
         &self.scan
     }
 
-    /// Takes the page that answers the scan's last read.
-    pub fn take_page(&mut self, router: Router<'_>, asked: &[Group], mut page: Page, budget: &mut Budget) {
+    /// `reads` are all of the plan's live ones. Windows take only their first rows, however many moves need a group.
+    pub fn overlap<'r>(
+        &self,
+        router: Router<'_>,
+        reads: impl Iterator<Item = &'r MovedRows> + Clone,
+        (asked, page): (&[Group], &Page),
+    ) -> Overlap {
+        let (mut overlap, step) = (Overlap::default(), ROWS_PER_SAMPLE.max(page.items.len() / MOST_SAMPLES));
+        let samples = page.items.chunks_exact(step).map(|items| &items[0]).filter(|item| {
+            let is_wanted = |row: &Row| router.plan.outer().admits(row) && router.sifts_in(row);
+            self.quotas.is_none() && item.new.as_ref().is_some_and(is_wanted)
+        });
+        for group in samples.map(|item| &asked[item.group as usize]) {
+            let moves = |read: &MovedRows| {
+                let needs = read.needs[Self::needs_of(&read.needs, group)].iter();
+                needs.filter(|(need, _)| need.moved_by.is_some() && need.null_side.is_none()).count()
+            };
+            let share = |moves: usize| (moves.saturating_sub(1) * step) as f64 / page.items.len() as f64;
+            overlap.own += share(moves(self));
+            overlap.of_plan += share(reads.clone().map(moves).sum());
+        }
+        overlap
+    }
+
+    /// Takes a page for live delivery, unless its rows would be [too much to route](Self::is_too_much_to_route).
+    pub fn take_live_page(
+        &mut self,
+        (router, overlap): (Router<'_>, Overlap),
+        asked: &[Group],
+        page: Page,
+        budget: &mut Budget,
+    ) {
+        let (repeats, of_plan, rows) = (self.repeats, self.repeats_of_plan, page.items.len() as f64);
+        self.repeats += (overlap.own * rows) as usize;
+        self.repeats_of_plan += (overlap.of_plan * rows) as usize;
+        if !self.is_too_much_to_route() {
+            self.repeats = repeats;
+            let taken = self.take_page(router, asked, page, budget);
+            self.repeats_of_plan = of_plan + (overlap.of_plan * taken as f64) as usize;
+        }
+    }
+
+    /// Takes the page that answers the scan's last read. Returns how many of its rows will not be read again.
+    pub fn take_page(
+        &mut self,
+        router: Router<'_>,
+        asked: &[Group],
+        mut page: Page,
+        budget: &mut Budget,
+    ) -> usize {
         let end = self.end.clone();
         self.consider_page(router, asked, &mut page, budget);
         self.scan.advance(asked, &page, &router.plan.tuning);
@@ -244,6 +308,7 @@ impl MovedRows {
         if self.end != end || self.end.cursor().is_some() {
             self.drop_groups_past_end(router);
         }
+        page.items.len()
     }
 
     /// A row is found once for each move that needs it, so the page's size is no bound on the work. The page is therefore

@@ -420,16 +420,17 @@ impl Pipeline {
     /// Takes in a move's page, if one has come, and then reads the next or routes the rows.
     pub fn run_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId, budget: &mut Budget) {
         let asker = self.asker(Job::Move(id));
-        let Some((span, rows)) =
-            self.moves.get_mut(id).filter(|_| !workers.writer.reads.is_reading(asker.task))
-        else {
+        if !self.moves.contains_key(id) || workers.writer.reads.is_reading(asker.task) {
             return;
-        };
+        }
         if let Some(Answer { asked, page }) = workers.writer.reads.take(asker.task) {
             self.locked.remove(&id);
             workers.tick_pages.leave(asker.task, &mut workers.writer.scheduler);
-            rows.take_page(shared.router(self.plan), &asked, page, budget);
+            let (router, reads) = (shared.router(self.plan), self.moves.values().map(|(_, rows)| rows));
+            let overlap = self.moves[id].1.overlap(router, reads, (&asked, &page));
+            self.moves[id].1.take_live_page((router, overlap), &asked, page, budget);
         }
+        let (span, rows) = &self.moves[id];
         if *rows.end() != Progress::Through(span.through) {
             self.abandon_move(shared, workers, id, "out_of_memory");
         } else if rows.is_too_much_to_route() {

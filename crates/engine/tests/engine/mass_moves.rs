@@ -7,6 +7,7 @@ use sv_engine::{Effect, Input, Operation, Progress, SubscriptionId, Threshold, T
 use crate::database::{Database, Write, values};
 use crate::moves::{follow, row};
 use crate::node::{LIMITS, Node};
+use crate::related_rows::read_and_given;
 use crate::stories::{TABLES, VISIBLE};
 
 const USERS: i64 = 200;
@@ -192,4 +193,27 @@ fn a_large_project_is_not_routed_in_one_step_for_each_of_many_commits() {
     node.settle();
     let behind = node.effects.iter().filter(|it| matches!(it, Effect::FellBehind { .. })).count();
     assert_eq!(behind, USERS as usize, "each read would route 200,000 rows at once");
+}
+
+/// The node holds the log while its live moves have, or are expected to have, more rows than its buffer.
+#[test]
+fn moves_that_repeat_a_large_project_leave_little_for_the_log_to_wait_for() {
+    for commits_per_batch in [1, 40, USERS as usize] {
+        let node = &mut crowd(DIRECT, large_project()).node;
+        (1..=USERS).for_each(|user| node.log.extend(node.database.commit([joins(user)], usize::MAX)));
+        node.effects.clear();
+        let before = node.engine.work_done();
+        while !node.log.is_empty() {
+            node.follow(commits_per_batch);
+        }
+        node.settle();
+        let work = (node.engine.work_done() - before) as i64;
+        let behind = node.effects.iter().filter(|it| matches!(it, Effect::FellBehind { .. })).count() as i64;
+        let given = read_and_given(node).1 as i64;
+        assert_eq!(given, (USERS - behind) * SIZE);
+        assert!(
+            given < 50 * SIZE && work < 10 * given + SIZE,
+            "with {commits_per_batch} commits to a batch, {given} rows took {work} units of work"
+        );
+    }
 }
