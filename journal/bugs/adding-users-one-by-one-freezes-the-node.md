@@ -1,4 +1,4 @@
-# Adding users one by one froze the node (open)
+# Adding users one by one froze the node
 
 ## How it showed
 
@@ -8,24 +8,28 @@ A model's test of a cluster found it, after [the fix for one commit](adding-many
 
 ## Cause
 
-Each commit is a move of its own. `MovedRows::route` takes every pair of a row and a move in one step, and only `--buffer-bytes` bounded those.
+Each commit is a move of its own, and a row is a candidate once for each move. That makes ten million, and the node [holds the log](../holding-the-log.md) while its moves are expected to overfill its buffer.
 
-## What has been done
+## What failed
 
-Live delivery gives up a read that has found its rows over 131,072 times more than once. Its readers catch up, as they already do past the limit in bytes.
+The first fix gave up a read that had found its rows over 131,072 times more than once, and left its readers to catch up. The bystander still waited up to 6 s.
+The node's metrics and a profile showed why. It held the log for 47 reads, and most of them first made all those candidates, only to throw them away.
+
+## Fix
+
+Live delivery now foresees a page's repeats from a sample of its rows, and gives the read up before it makes any candidate. It also counts the moves of the plan's other reads, up to 262,144 repeats, since commits that come in many batches have a read each.
+The readers then catch up, which holds no log, and costs nothing for those who have no connection.
+
+In the script the bystander now waits 16 to 148 ms, and the users have their rows within a second, with a debug build on busy cores.
 
 ## Cost
 
-Those readers had their rows after 2.1 to 2.5 s, with a debug build on busy cores.
+More moves end in catch-up. For example, if 15 users join a project of 20,000 tasks before the first has had its rows, the earliest catch up.
 
 ## What is left
 
-Routing still cannot pause, and the bound is for each read. The script passed once, but in three of its four rounds the bystander still waited 1.6 to 1.9 s.
+Users who are each added to a different large project repeat no rows, so the log is still held while those are read. That was not measured.
 
 ## Test
 
-`a_large_project_is_not_routed_in_one_step_for_each_of_many_commits` in the engine's `mass_moves.rs`.
-
-## Second reading
-
-The script failed again for a second model, with a debug build on overloaded cores: the bystander waited 6 s. A profile shows finding, routing and deciding rows in turn throughout, and no one long step. So a pause in `MovedRows::route` is unlikely to be enough. The node may be holding the log for the moves (`crates/serve/src/intake.rs`), but that was not checked.
+In the engine's `mass_moves.rs`: `moves_that_repeat_a_large_project_leave_little_for_the_log_to_wait_for` and `a_large_project_is_not_routed_in_one_step_for_each_of_many_commits`.

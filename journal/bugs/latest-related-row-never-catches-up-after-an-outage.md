@@ -1,10 +1,25 @@
-# Latest related row never catches up after an outage (open)
+# The latest related row never caught up after an outage
 
-Found by a model's test of the core at `e2cbe868`. Its script, [`core/latest-related-row-never-catches-up-after-an-outage`](../../tests/known-issues/core/latest-related-row-never-catches-up-after-an-outage.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+## How it showed
 
-- Harm: hang. After an outage of 40 s, ten clients were 101 s behind 60 s later, so the slowest had not moved at all. One core was busy, and health said 200. All their other queries wait too. Control (`id ASC`): current in 1.3 and 1.8 s. "Never" is by reading; it was watched for 60 s.
-- Takes: defaults and one ordinary fault. `include: { messages: { orderBy: "id DESC", limit: 1 } }`, as in the manual, and 300 inserts a second under one parent. One client's resume over 30,000 inserts had not ended after 50 s either.
-- Promises: D48, B4.
-- Cause: `Sorted` (crates/engine/src/related/groups.rs) has places up to the frontier, and `first_rows` steps over every row of the follower's future, twice for each transaction. Unlike related/relation-with-a-rare-match…, no filter is involved, so testing only the deltas' rows will not cure it.
-- Suggested fix: keep each reference's present first rows or its fence, and apply the deltas to that; or have `Sorted` follow the follower's position.
-- Repeated: 2 of 2.
+A model's test of the core found it at `e2cbe868`. Its script is `core/latest-related-row-never-catches-up-after-an-outage`.
+
+Ten users listed their rooms, each with its latest message, and one room had 300 messages a second. A minute after an outage of 40 s, the slowest had not moved at all.
+
+## Cause
+
+A group's order has the places of all rows up to the node's frontier. A follower that was behind stepped over all the rows of its future, twice for each transaction.
+
+## Fix
+
+It is [the same as for a rare match](relation-with-a-rare-match-is-scanned-for-each-change.md#fix): a transaction is merged into the first rows that the follower has kept. It steps over its future only when it opens, which is once for each page of catch-up.
+
+A follower also looks all its rows up again to find out which watches it still needs. With an author to check for each message, that would have come every 64 messages. It now waits for more spare watches, in proportion to the work of its last such lookup.
+
+## Cost
+
+That of the other fix.
+
+## Test
+
+`a_client_that_is_behind_does_not_step_over_the_rows_of_its_future` in the engine's `related_work.rs`. Catching up over 2,000 messages took 16 million units of work, and now takes under 1.7 million.

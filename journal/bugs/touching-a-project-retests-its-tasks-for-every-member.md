@@ -1,10 +1,26 @@
-# Touching a project retests its tasks for every member (open)
+# Touching a project retested its tasks for every member
 
-Found by a model's test of the core at `e2cbe868`. Its script, [`core/touching-a-project-retests-its-tasks-for-every-member`](../../tests/known-issues/core/touching-a-project-retests-its-tasks-for-every-member.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+## How it showed
 
-- Harm: 60 live clients got nothing for 29 of 30 s, with no fault and no change to any result. Control: 0.2 and 0.4 s.
-- Takes: plain use, defaults. The subquery of 1, over 16 readers, a count of a project's 30,000 tasks, and 20 touches of the project a second. It passes with USERS=16, with windows, and with plain lists of 5,000 tasks (at three times the CPU).
-- Promises: B4, P93.
-- Cause: `View::is_flip` (views/view.rs) takes every new version for a flip, and `Locator::by_name` (moves.rs) checks that only for up to `readers_asked` (16) readers. Otherwise each touch reads and tests the whole group.
-- Suggested fix: ask once for each distinct set of that select's own constants whether the value's support changed, before reading anything.
-- Repeated: 2 of 2.
+A model's test of the core found it at `e2cbe868`. Its script is `core/touching-a-project-retests-its-tasks-for-every-member`.
+
+Sixty users counted the tasks of their recently active projects. One project had 30,000 tasks, and its `active_at` was written 20 times a second. No result changed, but the users got nothing for 29 of 30 s.
+
+## Cause
+
+A view keeps the columns that its filter reads, so each write was a new kind of row, and counted as a flip. Only up to 16 readers were asked whether the value had really flipped. With more, each write moved all the project's tasks.
+
+## Fix
+
+Before it locates a move, the engine [tests the subquery's filter on the old and the new row](../../crates/engine/src/moves/touches.rs). It does so once for each set of the filter's own constants, under every answer that the subqueries inside might give. If nobody can see a difference, nothing is read.
+
+We rejected probing each reader for each write. A statement that touches a thousand projects of a large team would then stop the node.
+
+## Cost
+
+A batch with such writes lists the view's readers once, to find their constants. The proofs of one step stop at 262,144 units of work, and the remaining writes move their rows as before.
+They also stop at about a thousand readers if those have groups of their own, and the project's rows seem cheaper to read.
+
+## Test
+
+In the engine's `touches.rs`: `a_touch_of_a_project_reads_none_of_its_tasks`, and for the other side `a_write_that_is_a_touch_for_all_but_one_reader_moves_the_rows_for_that_one`.

@@ -86,7 +86,8 @@ When a transaction changes much of many windows, those that have the same rows [
 
 [Related rows](../../docs/queries.md#related-rows) are [a last stage](../../crates/engine/src/related/mod.rs) of the engine. It follows the stream of a query's own rows, and counts how many of them refer to each key, such as an assignee's id. The related table's rows for a key are kept in a view, once for the node.
 When a key gains its first parent or loses its last, or when a view that was read changes, the stage looks the rows up before and after the transaction, tests the related shape's filter on them, and sends the difference.
-The counts are a cache. Any node works them out again from the query's rows at the client's position.
+It looks up only the rows that the change concerns. For that it keeps [the first rows](../../crates/engine/src/related/first_rows.rs) of a large group with a limit, and [which rows asked a subquery what](../../crates/engine/src/related/dependents.rs).
+Those and the counts are a cache. Any node works them out again from the query's rows at the client's position.
 
 ## Subsets
 
