@@ -4,7 +4,7 @@
 
 ## Loading must not look empty
 
-The core sets a query aside as `loading` if its refetch takes over 2 s. React has a status for that. A TanStack collection cannot go from `ready` back to `loading`, and SQL on a table has no status at all.
+The core sets a query aside as `loading` if its refetch takes over 2 s. React has a status for that. A TanStack collection cannot go from `ready` back to `loading` [unless it is forced](bugs/tanstack-is-ready-and-empty-before-it-fails.md), and SQL on a table has no status at all.
 
 | option | verdict |
 |---|---|

@@ -14,6 +14,8 @@ The store's `patience` is infinite.
 
 With a patience of 2 s the revoked rows went. But SQL then took the emptied table for the result, and a column that only the app has was lost for good. Keeping that table's old rows beside the others' new ones would show half of a transaction. No exact newer state can be had until the lock ends, so this stays open. An app that prefers the empty table can set `patience`.
 
+We also tried to have SQL refuse that one table, so that the others could go on. Giving it a child that is a foreign table with no handler does so in PGlite 0.6.4, through views too. But PGlite's live queries on it then end in unhandled rejections, and `TRUNCATE` and `DROP TABLE` fail. Any refetch of over 10 s would do that, as a large table's does, and so would going offline during one. The core would also have to tell a store why a query has left, for which its bundle has no room. We judged that worse than rows which stay as long as they would offline.
+
 ## Test
 
 In `clients/typescript/test/live/collections.test.ts`: "PGlite loses revoked rows while another table is being refetched", which is expected to fail.

@@ -28,6 +28,10 @@ A live query that is loading may have some rows, such as a left join's without t
 
 The first version used private members. The build of 0.15.2 renames those.
 
+A throwaway test then made random commits, refetches, changes of user and held pages under ten live queries, and checked every ready state. It found that a join of a join of a list could publish before its source had, and that a live query could miss the end of another's wait and stay loading. After their fixes it passed with about 160 seeds and 88,000 states. The tests of collections also passed once with 0.11.3, 0.12.3 and 0.14.0.
+
+One run of `narrowing.test.ts` failed meanwhile, by a mistake of its own. It closed a query that was being refetched, which publishes a checkpoint at once, and took the closed query's lack of rows for a result. It now forgets a query before it closes it.
+
 ## Tests
 
 In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effect, and nothing is ready and empty" and the test after it. The tests that expected `error` during a delay now expect `loading`, and they look at each state as a listener does, as well as a microtask later. The test under faults is unchanged.
