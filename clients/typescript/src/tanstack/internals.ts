@@ -60,6 +60,11 @@ export function keepingStatus(collection: object, commit: () => unknown): void {
   }
 }
 
+/** The loading of some rows for a list. */
+export interface Load {
+  then(loaded: () => void, failed: () => void): unknown
+}
+
 /** What runs a live query. These members are public, since newer builds rename the private ones. */
 export interface Builder {
   readonly collections?: Record<string, Collection>
@@ -75,7 +80,7 @@ export interface Builder {
   scheduleGraphRun(): void
   maybeRunGraph(...given: unknown[]): void
   /** If a list must not publish before these rows have loaded, it calls `then` at once. */
-  trackOrderedLoadPromise(load: { then(loaded: () => void, failed: () => void): unknown }, mustWait?: boolean): void
+  trackOrderedLoadPromise(load: Load, mustWait?: boolean): void
   hasActiveWindowOperation(): boolean
   hasPendingSourceRecovery(): boolean
   hasPendingJoinedWork?(sourceId: string): boolean
@@ -114,7 +119,7 @@ export interface Supervisor {
   run(run: () => void): void
   /** `publish` does nothing while TanStack DB itself waits. */
   flush(publish: () => void): void
-  track(load: Promise<unknown>, mustWait: boolean | undefined, track: Builder["trackOrderedLoadPromise"]): void
+  track(load: Load, mustWait: boolean | undefined, track: Builder["trackOrderedLoadPromise"]): void
   becomeReady(markReady: () => void): void
   close(): void
 }
@@ -124,39 +129,46 @@ export function superviseLiveQueries(supervise: (builder: Builder, collection: C
   const source = createCollection<object, number>({ getKey: () => 0, sync: { sync() {} } })
   const sample = builderOf(createLiveQueryCollection((q) => q.from({ source })))
   const shared: Builder = Object.getPrototypeOf(sample ?? {})
-  const { getConfig, maybeRunGraph, trackOrderedLoadPromise: track } = shared
-  const others = [shared.scheduleGraphRun, shared.hasActiveWindowOperation, shared.hasPendingSourceRecovery]
-  if (
-    ![getConfig, maybeRunGraph, track, ...others, sample?.getSourceCollections ?? sample?.collections].every(Boolean)
-  ) {
+  const { getConfig } = shared
+  const names = [
+    "getConfig",
+    "maybeRunGraph",
+    "scheduleGraphRun",
+    "trackOrderedLoadPromise",
+    "hasActiveWindowOperation",
+    "hasPendingSourceRecovery",
+  ]
+  if (!names.every((name) => name in shared) || !(sample!.getSourceCollections ?? sample!.collections)) {
     throw new Error("this version of TanStack DB cannot keep its live queries exact")
   }
   shared.getConfig = function () {
     const config = getConfig.call(this)
-    const { sync } = config.sync
-    config.sync.sync = (target) => {
-      const [supervisor, { markReady }] = [supervise(this, target.collection as unknown as Collection), target]
-      let isWrapped = false
-      target.markReady = () => supervisor.becomeReady(markReady)
-      this.trackOrderedLoadPromise = (load, mustWait) =>
-        supervisor.track(load as Promise<unknown>, mustWait, track.bind(this))
-      this.maybeRunGraph = (...given) => {
-        const state = this.currentSyncState
-        if (state && !isWrapped) {
-          const publish = state.flushPendingChanges
-          state.flushPendingChanges = () => supervisor.flush(publish)
-          isWrapped = true
-        }
-        supervisor.run(() => maybeRunGraph.apply(this, given))
+    // Another copy of this package may have wrapped them already.
+    const [{ sync }, run, track] = [config.sync, this.maybeRunGraph.bind(this), this.trackOrderedLoadPromise.bind(this)]
+    let supervisor: Supervisor
+    let wrapped: unknown
+    this.trackOrderedLoadPromise = (load, mustWait) => supervisor.track(load, mustWait, track)
+    this.maybeRunGraph = (...given) => {
+      const [state, own] = [this.currentSyncState, supervisor]
+      if (state && state !== wrapped) {
+        const publish = state.flushPendingChanges
+        state.flushPendingChanges = () => own.flush(publish)
+        wrapped = state
       }
+      own.run(() => run(...given))
+    }
+    config.sync.sync = (target) => {
+      const [own, { markReady }] = [supervise(this, target.collection as unknown as Collection), target]
+      supervisor = own
+      target.markReady = () => own.becomeReady(markReady)
       try {
         const end = sync(target)
         return () => {
-          supervisor.close()
+          own.close()
           end()
         }
       } catch (error) {
-        supervisor.close()
+        own.close()
         throw error
       }
     }

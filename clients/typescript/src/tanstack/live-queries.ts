@@ -12,6 +12,7 @@ import {
   type Builder,
   builderOf,
   isFilteringByJoin,
+  type Load,
   loadAgain,
   type Supervisor,
   sourcesOf,
@@ -62,7 +63,7 @@ class Publisher implements Supervisor {
   /** How many changes the live query had worked out when it last published. */
   #published = 0
   /** The loads that a list waits for. Each has the function that ends TanStack DB's own wait for it. */
-  readonly #pages = new Map<Promise<unknown>, () => void>()
+  readonly #pages = new Map<Load, () => void>()
   /** Its present wait includes a change of its window. */
   #isTurning = false
   /** It has taken a guess during its present wait. */
@@ -155,7 +156,7 @@ class Publisher implements Supervisor {
     scheduleAll(this.#readers)
   }
 
-  track(load: Promise<unknown>, mustWait: boolean | undefined, track: Builder["trackOrderedLoadPromise"]): void {
+  track(load: Load, mustWait: boolean | undefined, track: Builder["trackOrderedLoadPromise"]): void {
     const wait = (loaded: () => void, failed: () => void) => {
       this.#pages.set(load, loaded)
       this.#isTurning ||= this.builder.hasActiveWindowOperation()
