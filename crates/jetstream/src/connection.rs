@@ -94,7 +94,10 @@ impl Options {
         };
         if let Some(path) = &self.credentials {
             let unreadable = |error| ConnectError(format!("cannot read {}: {error}", path.display()));
-            options = options.credentials_file(path).await.map_err(unreadable)?;
+            let text = std::fs::read_to_string(path).map_err(unreadable)?;
+            // The parser allows nothing but a line end beside a marker.
+            let text = String::from_iter(text.lines().flat_map(|line| [line.trim(), "\n"]));
+            options = options.credentials(&text).map_err(unreadable)?;
         }
         if let Some(path) = &self.root_certificates {
             options = options.add_root_certificates(path.clone()).require_tls(true);

@@ -485,3 +485,17 @@ async fn a_node_leaves_a_server_that_answers_only_for_one_that_reaches_the_log()
     assert_eq!(client.server_info().client_id, connection, "it left the only server that is up");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_credentials_file_is_read_as_people_save_it() -> Result<()> {
+    let block = |name, text| format!("-----BEGIN {name}-----\n{text}\n------END {name}------\n");
+    let seed = "SUAAOBYHA4DQOBYHA4DQOBYHA4DQOBYHA4DQOBYHA4DQOBYHA4DQOBZ5FE";
+    let text = block("NATS USER JWT", "eyJhIjoxfQ.eyJiIjoyfQ.c2ln") + &block("USER NKEY SEED", seed);
+    for (start, line_end) in [("", "\n"), ("", "  \n"), ("\u{feff}", "\t\r\n"), ("  ", "\n  ")] {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, format!("{start}{}", text.replace('\n', line_end).trim_end()))?;
+        let options = Options::new(format!("nats://127.0.0.1:{}", free_port()?));
+        Nats::connect(Options { credentials: Some(file.path().into()), ..options }).await?;
+    }
+    Ok(())
+}
