@@ -241,7 +241,7 @@ fn take_answer(node: &Node, finished: Finished) {
         Ok(page) => node.state.write().take_page(read, asker, page),
         Err((failure, error)) => {
             if !matches!(failure, ReadFailure::TooOld | ReadFailure::Invalid) {
-                node.recent.forget();
+                node.note_failed_read();
             }
             node.state.write().read_failed(read, failure, &error);
         }

@@ -65,6 +65,8 @@ pub(crate) struct Front {
     pub awaited: Frontier,
     /// Whether the process fails its health check.
     pub is_failing: AtomicBool,
+    /// How many reads have failed through a fault, here or on an edge's nodes.
+    pub failed_reads: AtomicU64,
     /// Whether a query has been asked for since this was last cleared.
     pub has_arrival: AtomicBool,
     pub commits: Mutex<Commits>,
@@ -108,6 +110,7 @@ impl Front {
             due: Frontier::default(),
             awaited: Frontier::default(),
             is_failing: AtomicBool::new(false),
+            failed_reads: AtomicU64::new(0),
             has_arrival: AtomicBool::new(false),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
@@ -191,6 +194,12 @@ impl Front {
         } else {
             self.recent.forget();
         }
+    }
+
+    /// Clients may be waiting for it, and that is no absence of theirs.
+    pub fn note_failed_read(&self) {
+        self.failed_reads.fetch_add(1, Relaxed);
+        self.recent.forget();
     }
 
     pub fn frontier(&self) -> Position {

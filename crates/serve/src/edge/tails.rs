@@ -35,6 +35,9 @@ impl State {
                 self.drop_spares_on(node);
             }
         }
+        if update.has_failed_read {
+            self.front.note_failed_read();
+        }
         self.follow_log(node, update.log)?;
         for (key, refusal) in update.ended {
             let Some(&id) = self.upstreams[&node].subscriptions.get(&key) else { continue };

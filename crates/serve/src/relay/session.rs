@@ -65,6 +65,8 @@ pub(super) struct Session {
     sent_frontiers: Frontiers,
     updates: u64,
     owes_update: bool,
+    /// The node's count of them, as of the last update.
+    failed_reads: u64,
     last_update: Instant,
 }
 
@@ -73,6 +75,7 @@ impl Session {
         let (taken, last_key, recent_keys, lanes, events, round, sent_frontiers, updates) =
             Default::default();
         let (owes_update, last_update) = (true, Instant::now());
+        let failed_reads = front.failed_reads.load(SeqCst);
         Session {
             front,
             outbox,
@@ -85,6 +88,7 @@ impl Session {
             sent_frontiers,
             updates,
             owes_update,
+            failed_reads,
             last_update,
         }
     }
@@ -239,6 +243,7 @@ impl Session {
         }
         (self.updates, self.owes_update, self.last_update) = (self.updates + 1, false, now);
         let events = self.events.take(self.front.config.buffer_bytes, now);
+        let failed_reads = self.front.failed_reads.load(SeqCst);
         Ok(Some(Update {
             log,
             ended,
@@ -247,6 +252,7 @@ impl Session {
             frontiers: is_complete.then_some(frontiers),
             condition,
             is_failing,
+            has_failed_read: std::mem::replace(&mut self.failed_reads, failed_reads) != failed_reads,
         }))
     }
 

@@ -52,6 +52,9 @@ pub(crate) struct Update {
     /// Whether the node fails its health check.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_failing: bool,
+    /// Whether a read has failed through a fault since the last update.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed_read: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -16,6 +16,7 @@ use tokio::task::unconstrained;
 use tokio::time::{sleep, timeout};
 
 use crate::channels::{checkpoint, idle_checkpoint, synced, tasks};
+use crate::resumes::{resume_across_an_outage, short_resumes};
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
 use crate::world::{World, shape};
 
@@ -100,9 +101,13 @@ impl Rig {
     }
 
     async fn with_edge(config: Config) -> Rig {
+        Rig::with(Config::default(), config).await
+    }
+
+    async fn with(of_nodes: Config, config: Config) -> Rig {
         let world = kestrel();
         world.commit((0..USERS).map(|user| put(MEMBERS, user, 1, user)).chain([put(TEAM_PROJECTS, 1, 1, 1)]));
-        let serves = [world.serve(Config::default()).await, world.serve(Config::default()).await];
+        let serves = [world.serve(of_nodes.clone()).await, world.serve(of_nodes).await];
         let relays = Mutex::new(serves.clone().map(|serve| Relay::start(serve, 0)));
         let (wires, calls, sessions) = Default::default();
         let nodes = Arc::new(Nodes { relays, wires, calls, sessions });
@@ -614,4 +619,13 @@ async fn an_edge_leaves_a_node_that_fails_its_health_check_unless_all_do() {
     rig.serves[0].note_verdict(false);
     pass_time(&rig.world, 3).await;
     assert_eq!((rig.counts()[1], rig.edge.supply()), (USERS as usize, Some(sv_serve::Supply::Sound)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_store_does_not_count_as_an_absence() {
+    let Rig { world, edge, .. } = &Rig::with(short_resumes(), short_resumes()).await;
+    let left_at = world.commit((0..10).map(|id| put(TASKS, id, 0, 1)));
+    (1..=2000).for_each(|version| _ = world.commit([put(TASKS, 0, version, 1)]));
+    pass_time(world, 1).await;
+    resume_across_an_outage(world, edge, left_at).await;
 }

@@ -127,10 +127,13 @@ const HOT: &str = "assignee = 1";
 async fn hot_row(rows: i64, changes: i64) -> (Arc<World>, Serve, Position) {
     let world = kestrel();
     let left_at = world.commit((0..rows).map(|id| put(TASKS, id, 0, 1)));
-    let config = Config { page_bytes: 4 << 10, resume_bytes: 64 << 10, ..Config::default() };
-    let serve = world.serve(config).await;
+    let serve = world.serve(short_resumes()).await;
     (1..=changes).for_each(|version| _ = world.commit([put(TASKS, 0, version, 1)]));
     (world, serve, left_at)
+}
+
+pub fn short_resumes() -> Config {
+    Config { page_bytes: 4 << 10, resume_bytes: 64 << 10, ..Config::default() }
 }
 
 /// Resumes a page at a time, as requests do. Returns how many changes came, or `None` for a refetch.
@@ -213,6 +216,10 @@ async fn a_client_that_was_briefly_away_is_sent_a_history_of_any_size() {
 #[tokio::test(start_paused = true)]
 async fn an_outage_does_not_count_as_an_absence() {
     let (world, serve, left_at) = hot_row(10, 2000).await;
+    resume_across_an_outage(&world, &serve, left_at).await;
+}
+
+pub async fn resume_across_an_outage(world: &Arc<World>, serve: &Serve, left_at: Position) {
     world.0.lock().store_is_away = true;
     let subscription = serve.subscribe(&shape("tasks", HOT)).await.unwrap();
     let kept_waiting = tokio::spawn(async move {
@@ -220,10 +227,10 @@ async fn an_outage_does_not_count_as_an_absence() {
             sleep(SECOND).await;
         }
     });
-    pass_time(&world, 40).await;
+    pass_time(world, 40).await;
     world.0.lock().store_is_away = false;
     kept_waiting.abort();
-    assert_eq!(resume(&serve, left_at).await, Some(2000));
+    assert_eq!(resume(serve, left_at).await, Some(2000));
 }
 
 #[tokio::test(start_paused = true)]
