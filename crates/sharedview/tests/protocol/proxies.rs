@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
+use futures::future::{join, join_all};
 use sv_testbed::{Balancer, free_port};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -40,14 +42,19 @@ async fn the_schema_of_the_widest_table_passes_both_proxies() {
     }
 }
 
+async fn request_head(listener: &TcpListener) -> (BufReader<TcpStream>, String) {
+    let (mut socket, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+    while socket.read_line(&mut head).await.unwrap() > 2 {}
+    (socket, head)
+}
+
 /// Stands in for a node that answers 503 to some requests. Returns its port, which is any free one if it is given 0.
 async fn node(port: u16, refuses: impl Fn(&str) -> bool + Send + 'static) -> u16 {
     let listener = TcpListener::bind(("127.0.0.1", port)).await.unwrap();
     let port = listener.local_addr().unwrap().port();
     tokio::spawn(async move {
         loop {
-            let (mut socket, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
-            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            let (mut socket, head) = request_head(&listener).await;
             let status = if refuses(&head) { "503 Service Unavailable\r\nretry-after: 1" } else { "200 OK" };
             let response = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
             _ = socket.write_all(response.as_bytes()).await;
@@ -78,6 +85,58 @@ async fn nginx_tries_another_node_after_a_503_and_shuns_none() {
             assert_eq!(client.request(method, path, "").await.status, 200, "{method} {path}");
         }
     }
+}
+
+/// Waits until so many requests have come, and then answers them all.
+async fn answer_together(node: &TcpListener, count: usize, status: u16, caching: &str) {
+    let mut sockets = Vec::new();
+    for _ in 0..count {
+        sockets.push(request_head(node).await.0);
+    }
+    let head = "connection: close\r\ncontent-length: 0\r\nelectric-handle: next";
+    let response = format!("HTTP/1.1 {status} \r\ncache-control: {caching}\r\n{head}\r\n\r\n");
+    for mut socket in sockets {
+        socket.write_all(response.as_bytes()).await.unwrap();
+    }
+}
+
+async fn nginx_before_a_listener() -> (Balancer, TcpListener, Client) {
+    let (node, port) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), free_port().unwrap());
+    let nginx = Balancer::caching(port, [node.local_addr().unwrap().port()]);
+    let (nginx, ()) = join(nginx, answer_together(&node, 1, 200, "no-store")).await;
+    (nginx.unwrap(), node, Client::new(port).with("host", "localhost"))
+}
+
+/// The node answers the first request alone, and the others only when all have come. So none may wait for another's turn.
+#[tokio::test]
+async fn nginx_lets_a_crowd_through_together_if_its_answer_cannot_be_kept() {
+    const CROWD: usize = 40;
+    let (_nginx, node, client) = nginx_before_a_listener().await;
+    // The first long poll is sent on again.
+    for (path, status, caching, others) in [
+        ("/v1/shape?live=true", 409, "no-store", CROWD),
+        ("/v1/shape?offset=1_0", 200, "public, no-cache", CROWD - 1),
+    ] {
+        let crowd = join_all((0..CROWD).map(|_| client.request("GET", path, "")));
+        let answering = async {
+            answer_together(&node, 1, status, caching).await;
+            answer_together(&node, others, status, caching).await;
+        };
+        // A turn that is not given up lasts 30 s.
+        let (answers, ()) = timeout(Duration::from_secs(25), join(crowd, answering)).await.expect(path);
+        assert!(answers.iter().all(|it| (it.status, it.header("electric-handle")) == (status, "next")));
+    }
+}
+
+#[tokio::test]
+async fn nginx_keeps_a_long_poll_only_if_it_is_public() {
+    let (_nginx, node, client) = nginx_before_a_listener().await;
+    let poll = || client.request("GET", "/v1/shape?live=true", "");
+    for caching in ["private, no-store", "no-store", "public, max-age=5"] {
+        let answered = timeout(PATIENCE, join(poll(), answer_together(&node, 1, 200, caching))).await;
+        assert_eq!(answered.expect(caching).0.header("x-cache"), "MISS");
+    }
+    assert_eq!(poll().await.header("x-cache"), "HIT");
 }
 
 #[tokio::test]
