@@ -1,6 +1,7 @@
 //! Evaluates an expression on one row, in SQL's three-valued logic, and within an [`Allowance`] of work.
 
 use smallvec::SmallVec;
+use sv_model::value::text::{Casing, UNSETTLED};
 use sv_model::value::{Allowance, Evaluated, INVALID, MISTYPED, TextOrder, Ty, Value};
 use sv_model::{Cell, EvalError, Key, KeyForm, Row, Slot};
 
@@ -232,8 +233,22 @@ impl<'a> Evaluator<'a> {
         let params = self.params()?;
         Ok(match operand[0].key_column() {
             Some((slot, form)) => params.is_in_list(constant, self.key_cell(slot, &form)?),
-            None => params.is_in_list(constant, self.value(&operand[0])?.key(ty).cells().next().flatten()),
+            None => match self.value(&operand[0]) {
+                // No text has this byte.
+                Err(UNSETTLED) if self.cannot_become(&operand[0], params.list(constant))? => {
+                    params.is_in_list(constant, Some(&[0xff]))
+                }
+                value => params.is_in_list(constant, value?.key(ty).cells().next().flatten()),
+            },
         })
+    }
+
+    /// Whether a change of case that has failed gives none of these texts, whatever the source's version of Unicode.
+    fn cannot_become(&self, failed: &'a Expr, list: &[Key]) -> Evaluated<bool> {
+        let Op::Call(Function::Lower(_) | Function::Upper(_)) = failed.op else { return Ok(false) };
+        self.value(&failed.arguments[0])?;
+        self.allowance.spend(list.iter().map(|it| it.encoded().len()).sum())?;
+        Ok(Casing::are_settled(list))
     }
 
     /// Evaluates `left IN (subquery)`. It is true if some value equals `left`, and otherwise unknown if some
@@ -278,7 +293,7 @@ fn compare(
 /// Evaluates `OR` if `decisive` is true, and `AND` if it is false. A decisive result overrides an error in
 /// any other operand. SQL promises no order of evaluation, and a row must get the same answer whichever
 /// access path reaches it.
-fn junction(
+pub fn junction(
     results: impl Iterator<Item = Evaluated<Option<bool>>>,
     decisive: bool,
 ) -> Evaluated<Option<bool>> {

@@ -14,7 +14,7 @@ mod row_memo;
 mod strings;
 mod subqueries;
 
-pub use eval::{Evaluator, passes};
+pub use eval::{Evaluator, junction, passes};
 pub use expr::{Comparison, Expr, Op, Origin, SelectId, Subquery};
 pub use filter::Filter;
 pub use function::Function;

@@ -156,10 +156,9 @@ impl Recognizer<'_> {
             _ => return None,
         };
         let slot = text_column(argument)?;
-        let is_settled = |text: &[u8]| str::from_utf8(text).is_ok_and(Casing::is_settled);
         // A fill applies the function under the column's own collation.
         let is_own = Casing::of(&self.table.column(slot)?.collation) == Some(*casing);
-        (is_own && keys.iter().flat_map(Key::cells).flatten().all(is_settled)).then_some((slot, form))
+        (is_own && Casing::are_settled(keys)).then_some((slot, form))
     }
 
     /// A column followed by at least one `->` or `#>`.

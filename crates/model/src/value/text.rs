@@ -6,9 +6,9 @@ use crate::Collation;
 use serde::{Deserialize, Serialize};
 
 use super::{Allowance, Evaluated};
-use crate::EvalError;
+use crate::{EvalError, Key};
 
-const UNSETTLED: EvalError =
+pub const UNSETTLED: EvalError =
     EvalError("the case of a letter in the text depends on the source's version of Unicode");
 
 const TOO_COSTLY: EvalError = EvalError("the LIKE pattern is too costly to match against the text");
@@ -58,6 +58,11 @@ impl Casing {
     /// Whether no text on which [`Casing::lower`] or [`Casing::upper`] fails could have this one as its result.
     pub fn is_settled(text: &str) -> bool {
         !text.contains(has_recent_case) && !has_unsettled_sigma(text, &['σ', 'ς'])
+    }
+
+    /// Whether every text in these keys [is settled](Casing::is_settled).
+    pub fn are_settled(keys: &[Key]) -> bool {
+        keys.iter().flat_map(Key::cells).flatten().all(|it| str::from_utf8(it).is_ok_and(Casing::is_settled))
     }
 
     pub fn lower(self, text: &str) -> Evaluated<String> {

@@ -23,7 +23,7 @@ fn repeated(count: usize, term: &str, between: &str) -> String {
 
 /// Counts the steps that a filter reports.
 #[derive(Default)]
-struct Steps(Cell<usize>);
+pub struct Steps(Cell<usize>);
 
 impl Subqueries for Steps {
     fn contains(&self, _: SelectId, _: &Key) -> Result<bool, EvalError> {

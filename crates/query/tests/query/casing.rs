@@ -1,8 +1,9 @@
 //! Changes of case that depend on a letter's neighbours, or on the locale's language.
 
 use sv_model::value::text::Casing;
-use sv_model::{Collation, KeyForm};
+use sv_model::{Collation, KeyForm, Row};
 
+use crate::allowances::Steps;
 use crate::differential::Oracle;
 use crate::samples::icu;
 use crate::schema::{self, libc};
@@ -55,4 +56,23 @@ fn a_language_with_its_own_cases_is_refused_however_it_is_spelled() {
     for locale in ["", "und", "EN-us", "de@collation=phonebook", "en-TR"] {
         assert_eq!(Casing::of(&icu(locale, true)), Some(Casing::Full), "{locale}");
     }
+}
+
+#[test]
+fn a_letter_of_unsettled_case_is_unequal_to_a_text_that_it_could_not_become() {
+    let mut table = schema::table(1, "people", &["id int4", "email text"]);
+    table.columns[1].collation = libc("en_US.utf8");
+    let catalog = schema::catalog([table]);
+    let test = |filter: &str, value: &str| {
+        let (plan, params) = schema::plan(&catalog, &schema::shape("people", filter, &[value])).unwrap();
+        let row = Row::new(["1", "\u{1c90}\u{10d1}@example.com"].map(|cell| Some(cell.as_bytes())));
+        plan.selects[0].matches(&row, &params, &Steps::default()).ok()
+    };
+    assert_eq!(test("lower(email) = $1", "ann@example.com"), Some(false));
+    assert_eq!(test("upper(email) IN ($1, 'B')", "É"), Some(false));
+    assert_eq!(test("lower(email) NOT IN ($1, 'b')", "é"), Some(true));
+    assert_eq!(test("lower(email) NOT IN ($1, NULL)", "é"), Some(false));
+    // Only the source can tell these.
+    assert_eq!(test("lower(email) = $1", "\u{10d0}\u{10d1}@example.com"), None);
+    assert_eq!(test("upper(right(lower(email), 3)) = $1", "COM"), None);
 }
