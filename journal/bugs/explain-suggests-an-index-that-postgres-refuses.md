@@ -1,6 +1,23 @@
-# Explain suggests an index that postgres refuses (open)
+# `explain` suggested an index that Postgres refuses
 
-Found by a model's test of the operator's tools at `e2cbe868`. Its script, [`maintenance/explain-suggests-an-index-that-postgres-refuses`](../../tests/known-issues/maintenance/explain-suggests-an-index-that-postgres-refuses.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+Found by a model's test of the operator's tools at `e2cbe868`. Its script is `maintenance/explain-suggests-an-index-that-postgres-refuses`.
 
-- Harm: `explain` suggests `CREATE INDEX CONCURRENTLY`, which fails. Takes: a partitioned table. Promise: P98.
-- Cause: crates/query/src/explain.rs:72 and 78. Fix: print `ON ONLY`, an index for each partition, and `ATTACH`. Repeated: 2 of 2.
+## How it showed
+
+For a partitioned table, it printed `CREATE INDEX CONCURRENTLY`.
+
+## Cause
+
+There was one form of statement for every table.
+
+## Fix
+
+`explain` and `shapes check` print a concurrent index for each partition, and then a plain one for the table, which adopts them. They read the partitions from `pg_inherits`, since `pg_partition_tree` waits for locks.
+
+## Test
+
+`postgres_accepts_the_indexes_that_are_suggested_for_a_partitioned_table` in `crates/sharedview/tests/protocol/shape_tools.rs` runs the statements. It failed before.
+
+## Cost
+
+Each command runs one more query.

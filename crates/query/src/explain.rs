@@ -1,17 +1,29 @@
 //! Describes a plan in words, for `sharedview explain`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 
-use sv_model::{JsonStep, KeyForm, KeySpec, Slot, Table, one_line};
+use sv_model::{JsonStep, KeyForm, KeySpec, Slot, Table, TableName, one_line};
 
 use crate::narrowing::{among, conjuncts};
 use crate::{AccessPath, Keys, Params, Plan, RelationPlan, SelectId};
 
 const SHOWN_KEYS: usize = 5;
 
+/// The partitions that hold the rows of each partitioned table, as SQL names them.
+pub type Partitions = BTreeMap<TableName, Vec<String>>;
+
+/// Postgres cannot index a partitioned table concurrently, but adopts the indexes that its partitions have.
+fn create_index(table: &TableName, key: &str, partitions: &Partitions) -> String {
+    let concurrently = |table: &dyn Display| format!("CREATE INDEX CONCURRENTLY ON {table} {key};");
+    let Some(partitions) = partitions.get(table) else { return concurrently(table) };
+    let each = String::from_iter(partitions.iter().map(|it| concurrently(it) + " "));
+    format!("{each}CREATE INDEX ON {table} {key};")
+}
+
 impl Plan {
     /// Says how the query is routed, which views it shares, and which indexes Postgres lacks for it.
-    pub fn explain(&self, params: &Params) -> String {
+    pub fn explain(&self, params: &Params, partitions: &Partitions) -> String {
         let mut lines = vec![format!(
             "plan {}, shared by all queries that differ only in constants",
             short(&self.digest)
@@ -44,7 +56,8 @@ impl Plan {
             lines.push(format!("this query scans {table}, which --refuse-scans would not allow:"));
             lines.push("  the engine copies the whole table, and reads all of it for a first sync".into());
         }
-        let missing = BTreeSet::from_iter(self.with_relations().flat_map(Plan::missing_indexes));
+        let missing =
+            BTreeSet::from_iter(self.with_relations().flat_map(|it| it.missing_indexes(partitions)));
         if !missing.is_empty() {
             lines.push(String::new());
             lines.push("the first read of a group scans the source's table, unless you add:".into());
@@ -54,7 +67,7 @@ impl Plan {
     }
 
     /// `CREATE INDEX` for each key that the query could be read by, and for which the planner knows of no index.
-    pub fn missing_indexes(&self) -> Vec<String> {
+    pub fn missing_indexes(&self, partitions: &Partitions) -> Vec<String> {
         let mut statements = BTreeSet::new();
         for (select, table) in self.selects.iter().zip(&self.tables) {
             // An access path on a derived key is chosen only if it has an index. Without one the key is just a route.
@@ -69,13 +82,13 @@ impl Plan {
                     let keys = gin.map_or(names(table, &index.by), |part| {
                         format!("USING gin {}", names(table, &KeySpec(vec![part.clone()])))
                     });
-                    statements.insert(format!("CREATE INDEX CONCURRENTLY ON {} {keys};", table.name));
+                    statements.insert(create_index(&table.name, &keys, partitions));
                 }
             }
         }
         for column in self.selects[Plan::OUTER].time_columns().filter(|it| !it.is_indexed) {
             let key = names(&self.table, &KeySpec(vec![(column.slot, KeyForm::Verbatim)]));
-            statements.insert(format!("CREATE INDEX CONCURRENTLY ON {} {key};", self.table.name));
+            statements.insert(create_index(&self.table.name, &key, partitions));
         }
         statements.into_iter().collect()
     }

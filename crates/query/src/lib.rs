@@ -38,6 +38,7 @@ pub use aggregate::{Aggregate, AggregateFunction, Difference, Fold, Grouping, Pa
 pub use clock::{Crossed, TimeColumn, TimeCondition, TimeRange};
 pub use collations::{CollationChoice, Collations, KnownCollation, KnownCollations};
 pub use common::CommonConditions;
+pub use explain::Partitions;
 pub use narrowing::Narrowing;
 pub use null_sides::NullSides;
 pub use order_by::OrderBy;
@@ -50,7 +51,7 @@ pub use relations::{Link, MAX_RELATIONS, Related, RelationPlan, RowsPassed};
 pub use screen::Screen;
 pub use seek::Seek;
 pub use subset::{Subset, SubsetPlan};
-pub use sv_expr::{Filter, Origin, Params, RowMemo, SECOND_ROW, SelectId, Subqueries, might_equal};
+pub use sv_expr::{Filter, Origin, Params, RowMemo, SECOND_ROW, SelectId, Subqueries, junction, might_equal};
 pub use sv_model::EvalError;
 use sv_model::value;
 

@@ -19,9 +19,18 @@ use crate::{EvalError, Params, QueryError, Select, Shape, Subqueries};
 pub(crate) const MAX_NODES: usize = 1000;
 const STEPS_PER_ROW: usize = 1 << 20;
 const STEPS_PER_BYTE: usize = 64;
+/// Several conditions may read one long value, so its first 32 KiB bring more. Those take some tens of milliseconds.
+const STEPS_PER_REREAD_BYTE: usize = 1024;
+const MAX_REREAD_BYTES: usize = 32 << 10;
 /// Smaller rows all count as this large, so that they need not be measured.
 const SMALL_ROW_BYTES: usize = 4096;
 const MOST_SIMPLE: usize = 8;
+
+/// The steps that a client's filter or aggregate may take on a row, of which it reads so many bytes.
+pub(crate) fn steps_for(bytes: usize) -> usize {
+    let reread = bytes.saturating_sub(SMALL_ROW_BYTES).min(MAX_REREAD_BYTES);
+    STEPS_PER_ROW + STEPS_PER_BYTE * bytes.max(SMALL_ROW_BYTES) + STEPS_PER_REREAD_BYTE * reread
+}
 
 /// What a client has added to a named shape. Its order and limit are the shape's [`Window`](crate::Window).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -97,7 +106,7 @@ impl Select {
         read.sort_unstable();
         read.dedup();
         let bytes: usize = read.iter().filter_map(|(_, slot)| row.cell(*slot)).map(<[u8]>::len).sum();
-        let steps = STEPS_PER_ROW + STEPS_PER_BYTE * bytes.max(SMALL_ROW_BYTES);
+        let steps = steps_for(bytes);
         let (allowance, subscription) = (Allowance::new(steps), Some((params, views)));
         let truth = Evaluator { row, subscription, memo: None, allowance: &allowance }.is(filter, true);
         views.charge(steps - allowance.left());

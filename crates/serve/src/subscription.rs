@@ -162,6 +162,11 @@ impl Subscription {
         self.0.shared.source_bytes.swap(0, Ordering::Relaxed)
     }
 
+    /// Whether the source or a store has refused one of its reads. A filter that fails on a row is not that.
+    pub fn has_unreadable_group(&self) -> bool {
+        self.0.shared.has_unreadable_group.load(Ordering::Relaxed)
+    }
+
     /// One page of the rows at a position. The order depends only on the access paths, so any node can go on
     /// from `after`, which it treats as untrusted. A page may be empty and still have `more`. The first may be asked
     /// for at [`LATEST`](sv_engine::LATEST), which is the head or later.
@@ -196,7 +201,7 @@ impl Subscription {
     /// group is too large to read. The answer is kept until a read is refused, since finding it out takes a read.
     pub(crate) async fn is_usable(&self) -> Result<bool, Refusal> {
         let known = &self.0.shared.is_usable;
-        if self.0.shared.has_unreadable_group.load(Ordering::Relaxed) {
+        if self.has_unreadable_group() {
             return Ok(false);
         } else if let Some(is_usable) = known.get() {
             return Ok(*is_usable);

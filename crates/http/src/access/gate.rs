@@ -59,9 +59,10 @@ impl Gate {
         self.check_path(uri.path())?;
         let (parameters, shape, grant) = match uri.path().strip_prefix(NAMED_SHAPES) {
             Some(name) => {
+                let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
                 let token = Box::pin(self.access.verify_token(token)).await?;
                 let parameters = Parameters::parse(uri.query().unwrap_or_default())?;
-                let (shape, grant) = Box::pin(self.access.open_named(name, token, &parameters)).await?;
+                let (shape, grant) = Box::pin(self.access.open_named(&name, token, &parameters)).await?;
                 caller.authenticate(Some(&grant.user.connections))?;
                 (parameters, shape, Some(grant))
             }

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::claims::{self, Param, Unusable};
 use super::error::AccessError;
-use super::parameters::{Parameters, refuse_blank};
+use super::parameters::{Parameters, is_reserved, refuse_blank};
 use super::quota::RequestLimit;
 use super::subqueries::{Subqueries, unused_claim};
 use crate::transport::problem::Problem;
@@ -108,6 +108,12 @@ impl NamedShape {
         Shape { params: BTreeMap::new(), ..self.with(values.collect(), ReplicaMode::Default) }
     }
 
+    /// The example as a client would narrow it, if that reads more of the definition.
+    pub fn narrowed_example(&self) -> Option<Shape> {
+        self.definition.queryable_columns.as_ref()?;
+        self.narrowed(self.example(), Shape { filter: Some("true".into()), ..Shape::default() }).ok()
+    }
+
     /// The shape that a request would get. `values` are those of all its `params`, claims too, and `added` has the
     /// client's filter and window.
     pub fn with_values(&self, values: &[String], added: Shape) -> Result<Shape, AccessError> {
@@ -161,6 +167,11 @@ impl NamedShape {
     pub fn requested(&self) -> impl Iterator<Item = &str> {
         let params = self.definition.params.iter();
         params.filter_map(|param| if let Param::Request(name) = param { Some(&**name) } else { None })
+    }
+
+    /// One of those names that the protocol has taken, so that no client can give its value.
+    pub fn reserved_request(&self) -> Option<&str> {
+        self.requested().find(|name| is_reserved(name))
     }
 
     /// The shape with the values of a token and a request, before the request narrows it.

@@ -43,6 +43,17 @@ const NAMES: [&str; 28] = [
     "subset__offset",
 ];
 
+/// Whether a request for a named shape gives the name a meaning, so that the shape cannot use it for a value.
+pub fn is_reserved(name: &str) -> bool {
+    let free =
+        ["params", "group_by", "select", "spare_values", "ticket_for", "secret", "shared_cache_secret"];
+    NAMES.contains(&name) && !free.contains(&name) || is_numbered_or_part(name)
+}
+
+fn is_numbered_or_part(name: &str) -> bool {
+    name.starts_with("params[") || name.starts_with("subset__")
+}
+
 /// The parameters as they were sent.
 #[derive(Debug, Default)]
 pub struct Parameters<'a> {
@@ -164,8 +175,7 @@ impl<'a> Parameters<'a> {
     /// Refuses a parameter that is nearly one of ours, or is another word for one that is missing, unless a named shape has declared it.
     pub fn check_spelling(&self, is_declared: impl Fn(&str) -> bool) -> Result<(), Problem> {
         let is_read = |name: &str| {
-            let is_numbered_or_part = name.starts_with("params[") || name.starts_with("subset__");
-            NAMES.contains(&name) && name != "params" || is_numbered_or_part || is_declared(name)
+            NAMES.contains(&name) && name != "params" || is_numbered_or_part(name) || is_declared(name)
         };
         for (name, _) in form_urlencoded::parse(self.query.as_bytes()).filter(|(name, _)| !is_read(name)) {
             let missing = || misspellings::synonym(&name).filter(|ours| !self.has_restriction(ours));

@@ -450,7 +450,9 @@ impl Meter {
             let mut recent = self.user.recent.lock();
             match &outcome {
                 Ok(_) => recent.note_hydrated(self.shape),
-                Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => {
+                Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_))
+                    if subscription.has_unreadable_group() =>
+                {
                     *self.refused_budgets.lock() +=
                         std::mem::take(&mut budgets).max(LEAST_BUDGETS_PER_REFUSAL)
                 }

@@ -14,12 +14,10 @@ use sv_model::{EvalError, Key, Order, Row, Slot, SortKey};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
+use crate::narrowing::steps_for;
 use crate::value::{Allowance, Evaluated, TextOrder, Ty};
 use crate::{Plan, QueryError, Select, digest};
 
-/// All of an aggregate's expressions may take this many steps on a row, and more for each byte that they read.
-const STEPS_PER_ROW: usize = 1 << 16;
-const STEPS_PER_BYTE: usize = 64;
 /// So few comparisons stay within a filter's allowance, however long their values are.
 const MAX_CHEAP_NODES: usize = 32;
 const MAX_INPUT_BYTES: usize = 16 << 10;
@@ -126,7 +124,7 @@ impl Aggregate {
     pub fn inputs(&self, row: &Row) -> Evaluated<(Key, usize)> {
         // Only its own columns count, or running out of steps would tell how long a hidden one is.
         let bytes: usize = self.reads.iter().filter_map(|slot| row.cell(*slot)).map(<[u8]>::len).sum();
-        let steps = STEPS_PER_ROW + STEPS_PER_BYTE * bytes;
+        let steps = steps_for(bytes);
         let allowance = &Allowance::new(steps);
         let mut cells = SmallVec::<[_; 8]>::new();
         for formula in &self.by {

@@ -339,10 +339,10 @@ fn digests_are_the_same_in_every_build() {
 fn a_plan_explains_itself() {
     let catalog = altered(&kestrel(), 1, |tasks| tasks.columns[2].indexed = true);
     let (plan, params) = plan(&catalog, &format!("assignee_id = $1 AND {ACTIVE}"));
-    let text = plan.explain(&params);
+    let text = plan.explain(&params, &Default::default());
     assert!(text.contains("by (\"assignee_id\") = 7") && text.contains("through view"), "{text}");
     assert_eq!(
-        plan.missing_indexes(),
+        plan.missing_indexes(&Default::default()),
         ["CREATE INDEX CONCURRENTLY ON \"public\".\"projects\" (\"org_id\");"]
     );
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use sv_http::ShapesFile;
 use sv_model::{TableName, one_line};
-use sv_query::{Params, Plan, Query, QueryError, Shape};
+use sv_query::{Params, Partitions, Plan, Query, QueryError, Shape};
 use sv_serve::ScanPolicy;
 
 use super::schema::{Database, Schema};
@@ -40,9 +40,15 @@ pub async fn check(
     schema: &mut Schema<impl Database>,
 ) -> Result<Vec<Finding>> {
     let mut findings = Vec::new();
-    for name in file.shapes.keys() {
+    for (name, named) in &file.shapes {
+        if let Some(taken) = named.reserved_request() {
+            let message = format!("`{taken}` is a parameter of the protocol: give the request another name");
+            let message = one_line(&file.about(name, "params", &message));
+            findings.push(Finding { shape: name.clone(), verdict: Verdict::Refused, message });
+            continue;
+        }
         let mut said = BTreeSet::new();
-        for shape in file.examples(name) {
+        for shape in file.examples(name).into_iter().chain(named.narrowed_example()) {
             let Some((verdict, key, message)) = judge(&shape, rules, schema).await? else { continue };
             if said.insert(message.clone()) {
                 let key = if shape.relations.is_empty() { key } else { "relations" };
@@ -70,10 +76,9 @@ async fn judge(
     Ok(match plan(shape, rules, schema).await {
         Ok((plan, params)) => {
             let cost = match shape.relations.first() {
-                None => cost(&plan, plan.tables_scanned_for(&params).collect()),
-                Some(it) => {
-                    cost(plan.of_relation(1), BTreeSet::new()).map(|cost| format!("{}: {cost}", it.link.name))
-                }
+                None => cost(&plan, plan.tables_scanned_for(&params).collect(), &schema.partitions),
+                Some(it) => cost(plan.of_relation(1), BTreeSet::new(), &schema.partitions)
+                    .map(|cost| format!("{}: {cost}", it.link.name)),
             };
             cost.map(|cost| (Verdict::Costly, "where", cost))
         }
@@ -102,9 +107,9 @@ async fn plan(shape: &Shape, rules: &Rules, schema: &mut Schema<impl Database>) 
     Ok((plan, params))
 }
 
-fn cost(plan: &Plan, scanned: BTreeSet<&TableName>) -> Option<String> {
+fn cost(plan: &Plan, scanned: BTreeSet<&TableName>, partitions: &Partitions) -> Option<String> {
     let scanned = Vec::from_iter(scanned.into_iter().map(TableName::to_string)).join(" and ");
-    let indexes = plan.missing_indexes().join(" ");
+    let indexes = plan.missing_indexes(partitions).join(" ");
     match (&*scanned, &*indexes) {
         ("", "") => None,
         ("", _) => Some(format!("Postgres scans a table for each new key. Fix: {indexes}")),

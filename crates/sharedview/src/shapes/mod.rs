@@ -66,6 +66,6 @@ pub async fn explain(arguments: &ExplainArguments) -> Result<()> {
     let shape = arguments.shape()?;
     let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
     let (plan, params) = schema.plan(&shape).await?;
-    print!("{}", plan.explain(&params));
+    print!("{}", plan.explain(&params, &schema.partitions));
     Ok(())
 }

@@ -8,8 +8,23 @@ use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{Catalog, Clock, SourceHistory, Table, TableName};
 use sv_ports::{Ingest, IngestError};
 use sv_postgres::{Config, Describer};
-use sv_query::{CollationChoice, Collations, KnownCollations, Params, Plan, Query, QueryError, Shape};
+use sv_query::{
+    CollationChoice, Collations, KnownCollations, Params, Partitions, Plan, Query, QueryError, Shape,
+};
 use sv_serve::{Serve, TextOrderPolicy};
+
+/// `pg_partition_tree` would wait for the tables' locks.
+const PARTITIONS: &str = "
+    WITH RECURSIVE tree (root, part) AS (
+        SELECT oid, oid FROM pg_class WHERE relkind = 'p'
+        UNION ALL SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = part
+    ), named AS (
+        SELECT c.oid, relkind, nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    )
+    SELECT coalesce(json_agg(json_build_array(nspname, relname, leaves)), '[]') FROM named JOIN (
+        SELECT root, array_remove(array_agg(CASE relkind WHEN 'r' THEN format('%I.%I', nspname, relname) END ORDER BY part), NULL)
+        FROM tree JOIN named ON oid = part GROUP BY root
+    ) it (root, leaves) ON root = oid";
 
 /// What can be asked about the database: a connection to it, or the leading ingester.
 pub trait Database: Send {
@@ -61,13 +76,19 @@ pub struct Schema<D = Describer> {
     text_order: TextOrderPolicy,
     /// The tables that have been asked about so far, and why any of them cannot be synced.
     pub catalog: Catalog,
+    /// They are only for advice on indexes, which only the commands give.
+    pub partitions: Partitions,
     refused: BTreeMap<TableName, String>,
     collations: KnownCollations,
 }
 
 impl Schema {
     pub async fn open(config: &Config, text_order: TextOrderPolicy) -> Result<Schema> {
-        Ok(Schema::of(Describer::open(config).await?, text_order))
+        let mut database = Describer::open(config).await?;
+        let found: Vec<(String, String, Vec<String>)> = database.json(PARTITIONS, &[]).await?;
+        let partitions =
+            found.into_iter().map(|(schema, name, all)| (TableName { schema, name }, all)).collect();
+        Ok(Schema { partitions, ..Schema::of(database, text_order) })
     }
 }
 
@@ -75,8 +96,15 @@ impl<D: Database> Schema<D> {
     pub fn of(database: D, text_order: TextOrderPolicy) -> Schema<D> {
         let catalog =
             Catalog { tables: [(Clock::TABLE, Clock::table().into())].into(), ..Catalog::default() };
-        let refused = Default::default();
-        Schema { database, text_order, catalog, refused, collations: sv_serve::unicode_collation() }
+        let (partitions, refused) = Default::default();
+        Schema {
+            database,
+            text_order,
+            catalog,
+            partitions,
+            refused,
+            collations: sv_serve::unicode_collation(),
+        }
     }
 
     /// If the shape is at fault, the error is a [`QueryError`].

@@ -91,6 +91,28 @@ pub fn literal(text: &str) -> String {
     format!("{escapes}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
 }
 
+/// Parses a filter or an order for Postgres to evaluate, which has another name for the engine's own collation.
+pub fn parse_for_postgres(sql: &str) -> Result<Vec<Item>> {
+    fn rename(items: &mut Vec<Item>) {
+        let is_ours = |it: &[Item]| {
+            it[0].is("collate")
+                && it[2].is(".")
+                && [&it[1], &it[3]].map(Item::name) == [Some("sharedview"), Some("unicode")]
+        };
+        while let Some(at) = items.windows(4).position(is_ours) {
+            items.splice(at + 1..at + 4, [Item::named("und-x-icu")]);
+        }
+        for item in items {
+            if let Item::Parentheses(inner) = item {
+                rename(inner);
+            }
+        }
+    }
+    let mut items = parse(sql)?;
+    rename(&mut items);
+    Ok(items)
+}
+
 /// A shape's filter and then its client's, with the values in them as constants.
 pub fn filters(shape: &Shape) -> Result<Vec<Vec<Item>>> {
     fn fill(items: &mut [Item], values: &std::collections::BTreeMap<u32, String>) {
@@ -105,7 +127,7 @@ pub fn filters(shape: &Shape) -> Result<Vec<Vec<Item>>> {
     let of_client = shape.narrowing.iter().map(|it| (&it.filter, &it.params));
     let given = [(&shape.filter, &shape.params)].into_iter().chain(of_client);
     let filled = |(filter, values): (&Option<String>, _)| {
-        let mut items = parse(filter.as_ref()?);
+        let mut items = parse_for_postgres(filter.as_ref()?);
         items.iter_mut().for_each(|items| fill(items, values));
         Some(items)
     };

@@ -3,12 +3,18 @@
 use anyhow::{Result, ensure};
 use sv_model::{Table, one_line};
 use sv_postgres::Describer;
+use sv_query::{EvalError, Window, junction};
 
 use super::arguments::WhyArguments;
 use super::schema::Schema;
 use super::sql::{self, Item, bare, is_select, print, quoted};
 
 const SHOWN_VALUES: usize = 8;
+const IS_IN: &str = "The row is in the shape.";
+const IS_NOT_IN: &str = "The row is not in the shape.";
+
+/// A condition's value, which may be NULL.
+type Truth = Result<Option<bool>, EvalError>;
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn why(WhyArguments { row, query }: &WhyArguments) -> Result<()> {
@@ -24,29 +30,22 @@ pub async fn why(WhyArguments { row, query }: &WhyArguments) -> Result<()> {
     let found: u64 = inquiry.ask("count(*)").await?;
     ensure!(found == 1, "--row must find one row of {}, and finds {found}", table.name);
 
+    let mut truths = Vec::new();
     for filter in sql::filters(&shape)? {
-        inquiry.explain(&filter, 1).await?;
+        truths.push(inquiry.explain(&filter, 1).await?);
     }
-    let condition = sql::condition(&shape)?;
-    let mut is_in = inquiry.ask(&format!("({condition}) IS TRUE")).await?;
-    if let Some(window) = shape.window.as_ref().filter(|_| is_in) {
-        let key = table.primary_key.iter().filter_map(|slot| table.column(*slot));
-        let order = key.fold(print(&sql::parse(&window.order_by)?), |order, it| {
-            format!("{order}, {}", quoted(&it.name))
-        });
-        let places = format!(
-            "SELECT {row}, row_number() OVER (ORDER BY {order}) FROM {} WHERE {condition}",
-            table.name
-        );
-        let place: u64 =
-            inquiry.ask(&format!("(SELECT place FROM ({places}) it(is_it, place) WHERE is_it)")).await?;
-        is_in = place <= window.limit.get().into();
-        inquiry.lines.push(format!(
-            "  {is_in:<5}  it is number {place} in the order, and the limit is {}",
-            window.limit
-        ));
-    }
-    println!("The row is {}in the shape.", if is_in { "" } else { "not " });
+    let verdict = match (junction(truths.into_iter(), false), &shape.window) {
+        (Ok(Some(true)), None) => IS_IN.into(),
+        (Ok(Some(true)), Some(window)) => match inquiry.is_within(window, &sql::condition(&shape)?).await {
+            Ok(is_in) => if is_in { IS_IN } else { IS_NOT_IN }.into(),
+            Err(error) => {
+                format!("The row passes the filter, but Postgres cannot find its place in the order: {error}")
+            }
+        },
+        (Ok(_), _) => IS_NOT_IN.into(),
+        (Err(_), _) => "A condition fails on the row.".into(),
+    };
+    println!("{}", one_line(&verdict));
     inquiry.lines.iter().for_each(|line| println!("{}", one_line(line)));
     Ok(())
 }
@@ -64,23 +63,63 @@ impl Inquiry<'_> {
         Ok(self.database.json(&sql, &[]).await?)
     }
 
-    async fn explain(&mut self, condition: &[Item], depth: usize) -> Result<()> {
-        let (condition, indent) = (bare(condition), "  ".repeat(depth));
-        // A part can fail by itself where another guards it.
-        let verdict = match self.ask::<Option<bool>>(&format!("({})::bool", print(condition))).await {
-            Ok(value) => value.map_or("NULL".into(), |it| it.to_string()),
-            Err(_) => "error".into(),
-        };
-        for (junction, heading) in [("or", "any of"), ("and", "all of")] {
-            if let parts @ [_, _, ..] = &split(condition, junction)[..] {
-                self.lines.push(format!("{indent}{verdict:5}  {heading}"));
-                for part in parts {
-                    Box::pin(self.explain(part, depth + 1)).await?;
-                }
-                return Ok(());
+    async fn is_within(&mut self, window: &Window, condition: &str) -> Result<bool> {
+        let (table, row) = (self.table, self.row);
+        let key = table.primary_key.iter().filter_map(|slot| table.column(*slot));
+        let order = key.fold(print(&sql::parse_for_postgres(&window.order_by)?), |order, it| {
+            format!("{order}, {}", quoted(&it.name))
+        });
+        let places = format!(
+            "SELECT {row}, row_number() OVER (ORDER BY {order}) FROM {} WHERE {condition}",
+            table.name
+        );
+        let place: u64 =
+            self.ask(&format!("(SELECT place FROM ({places}) it(is_it, place) WHERE is_it)")).await?;
+        let is_in = place <= window.limit.get().into();
+        self.lines.push(format!(
+            "  {is_in:<5}  it is number {place} in the order, and the limit is {}",
+            window.limit
+        ));
+        Ok(is_in)
+    }
+
+    /// Postgres tests only the single conditions, since one can fail there although another guards it.
+    async fn explain(&mut self, condition: &[Item], depth: usize) -> Result<Truth> {
+        let (condition, indent, at) = (bare(condition), "  ".repeat(depth), self.lines.len());
+        let (any, all) = (split(condition, "or"), split(condition, "and"));
+        let (truth, heading) = match condition {
+            _ if any.len() > 1 => {
+                (junction(self.explain_each(&any, depth).await?.into_iter(), true), "any of".into())
             }
+            _ if all.len() > 1 => {
+                (junction(self.explain_each(&all, depth).await?.into_iter(), false), "all of".into())
+            }
+            [not, negated @ Item::Parentheses(inner)] if not.is("not") && !is_select(inner) => {
+                let truth = Box::pin(self.explain(std::slice::from_ref(negated), depth + 1)).await?;
+                (truth.map(|it| it.map(|it| !it)), "not".into())
+            }
+            _ => {
+                self.show_operands(condition, &indent).await?;
+                let truth = self.ask(&format!("({})::bool", print(condition))).await;
+                self.lines.extend(truth.as_ref().err().map(|error| format!("{indent}         {error}")));
+                (truth.map_err(|_| EvalError("Postgres fails on it")), print(condition))
+            }
+        };
+        let verdict =
+            truth.as_ref().map_or("error".into(), |it| it.map_or("NULL".into(), |it| it.to_string()));
+        self.lines.insert(at, format!("{indent}{verdict:5}  {heading}"));
+        Ok(truth)
+    }
+
+    async fn explain_each(&mut self, parts: &[&[Item]], depth: usize) -> Result<Vec<Truth>> {
+        let mut truths = Vec::new();
+        for part in parts {
+            truths.push(Box::pin(self.explain(part, depth + 1)).await?);
         }
-        self.lines.push(format!("{indent}{verdict:5}  {}", print(condition)));
+        Ok(truths)
+    }
+
+    async fn show_operands(&mut self, condition: &[Item], indent: &str) -> Result<()> {
         let (mut names, mut subqueries) = (Vec::new(), Vec::new());
         operands(condition, &mut names, &mut subqueries);
         for column in self.table.columns.iter().filter(|it| names.contains(&&*it.name)) {

@@ -78,6 +78,69 @@ async fn why_tests_each_condition_on_the_row() {
 }
 
 #[tokio::test]
+async fn why_follows_the_engines_guards_and_its_collation() {
+    let postgres = Postgres::start().await.unwrap();
+    let rows = "INSERT INTO issues (id, title, points) VALUES (1, 'a', 0), (2, 'B', 20)";
+    postgres.execute(&format!("{SCHEMA}; {rows}")).await.unwrap();
+    for (keys, verdict) in [
+        ("where = '10 / points > 1 OR points = 0'", "The row is in the shape."),
+        ("where = '10 / points > 1 AND points <> 0'", "The row is not in the shape."),
+        ("where = 'NOT (10 / points > 1 AND points <> 0)'", "The row is in the shape."),
+        ("where = '10 / points > 1'", "A condition fails on the row"),
+        ("order_by = 'title COLLATE sharedview.unicode', limit = 1", "The row is in the shape."),
+        ("where = '10 / points < 1 OR points = 0', order_by = 'id', limit = 1", "The row passes the filter"),
+    ] {
+        let shapes = format!("shapes.it = {{ table = 'issues', {keys} }}");
+        let (succeeded, said) = with_file(&postgres, &shapes, &["why", "--shape", "it", "--row", "id = 1"]);
+        assert!(succeeded && said.starts_with(verdict), "{keys}: {said}");
+    }
+}
+
+#[tokio::test]
+async fn postgres_accepts_the_indexes_that_are_suggested_for_a_partitioned_table() {
+    let postgres = Postgres::start().await.unwrap();
+    let tables = r#"CREATE TABLE logs (id int PRIMARY KEY, team int) PARTITION BY RANGE (id);
+        CREATE TABLE "Old logs" PARTITION OF logs FOR VALUES FROM (0) TO (10);
+        CREATE TABLE later PARTITION OF logs DEFAULT PARTITION BY HASH (id);
+        CREATE TABLE latest PARTITION OF later FOR VALUES WITH (MODULUS 1, REMAINDER 0)"#;
+    postgres.execute(tables).await.unwrap();
+    let shapes = "shapes.it = { table = 'logs', where = 'team = 1' }";
+    let suggested = |command: &[&str]| {
+        let said = with_file(&postgres, shapes, command).1;
+        let statements = said.split(';').filter_map(|it| Some(it[it.find("CREATE INDEX")?..].to_string()));
+        Vec::from_iter(statements)
+    };
+    let statements = suggested(&["explain", "--shape", "it"]);
+    assert_eq!((statements.len(), &statements), (3, &suggested(&["shapes", "check"])));
+    for statement in statements {
+        postgres.execute(&statement).await.unwrap();
+    }
+    assert_eq!(suggested(&["explain", "--shape", "it"]), [""; 0]);
+}
+
+#[tokio::test]
+async fn the_check_fails_a_shape_that_no_request_could_ask_for() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute(SCHEMA).await.unwrap();
+    let requesting = |name| format!("where = 'title = $1', params = [{{ request = '{name}' }}]");
+    for (keys, refusal) in [
+        (requesting("handle"), Some("`handle` is a parameter of the protocol")),
+        (requesting("limit"), Some("`limit` is a parameter of the protocol")),
+        (requesting("select"), None),
+        (requesting("secret"), None),
+        ("columns = 'id', queryable_columns = 'id,, team'".into(), Some("expected names")),
+        ("columns = 'id', queryable_columns = 'id, team'".into(), None),
+    ] {
+        let shapes = format!("shapes.it = {{ table = 'issues', {keys} }}");
+        let (succeeded, said) = with_file(&postgres, &shapes, &["shapes", "check"]);
+        assert!(
+            succeeded == refusal.is_none() && refusal.is_none_or(|it| said.contains(it)),
+            "{keys}: {said}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn explain_takes_an_aggregate_and_related_rows() {
     let postgres = Postgres::start().await.unwrap();
     postgres.execute(SCHEMA).await.unwrap();

@@ -164,7 +164,7 @@ impl Comparison<'_> {
         let Some(window) = shape.window.as_ref().filter(|it| rows.len() > it.limit.get() as usize) else {
             return Ok(rows);
         };
-        let (condition, order) = (sql::condition(shape)?, print(&sql::parse(&window.order_by)?));
+        let (condition, order) = (sql::condition(shape)?, print(&sql::parse_for_postgres(&window.order_by)?));
         let first = format!("{condition} ORDER BY {order}, {} LIMIT {}", key(self.table), window.limit);
         // If Postgres does not have the order, then no row is known to be among the first.
         Ok(self.unfiltered(&first).await?.unwrap_or_default())

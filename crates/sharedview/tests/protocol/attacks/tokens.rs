@@ -249,3 +249,42 @@ async fn a_client_pages_through_a_named_window_but_cannot_change_its_order_or_it
         assert!(page.status == 400 && page.text().contains("a named shape has its own"), "{page:?}");
     }
 }
+
+#[tokio::test]
+async fn a_filter_that_fails_on_a_row_costs_its_user_only_what_was_read() {
+    let shapes = "shapes.cards = { table = 'cards', require = { sub = '1' } }";
+    let (world, _) = world_with(shapes, TENANTS, &["--jwt-secret", KEY]).await;
+    let me = user(&world, json!({}));
+    let status = async |filter: &str| {
+        let filter = filter.replace(' ', "+").replace('=', "%3D");
+        me.get(&format!("/v1/shapes/cards?offset=-1&where={filter}")).await.status
+    };
+    assert_eq!(status("project = 10 AND id / label = 1").await, 400);
+    assert_eq!(status("project = 11 AND id / label = 1").await, 200);
+}
+
+#[tokio::test]
+async fn a_shape_is_served_whatever_its_name() {
+    let shapes = "shapes.'tasks:mine'.table = 'tasks'\nshapes.'tâches'.table = 'tasks'";
+    let (world, _) = world_with(shapes, "", &["--jwt-secret", KEY]).await;
+    for (name, status) in
+        [("tasks:mine", 200), ("tasks%3Amine", 200), ("t%C3%A2ches", 200), ("t%C3ches", 404)]
+    {
+        let page = user(&world, json!({})).get(&format!("/v1/shapes/{name}?offset=-1")).await;
+        assert_eq!(page.status, status, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_long_text_leaves_room_for_a_dozen_searches_of_it() {
+    let sql = r#"CREATE TABLE tickets (id int PRIMARY KEY, body text COLLATE "en-x-icu");
+        INSERT INTO tickets SELECT n, 'It’s long. ' || repeat('And then it happened. ', n) FROM unnest('{140, 5000}'::int[]) n"#;
+    let (world, _) = world_with("shapes.tickets.table = 'tickets'", sql, &["--jwt-secret", KEY]).await;
+    let searches = Vec::from_iter((0..12).map(|n| format!("body ILIKE '%topic {n}%'")));
+    let counts = searches.iter().enumerate().map(|(n, it)| format!("count(*) FILTER (WHERE {it}) AS c{n}"));
+    for asked in [("where", searches.join(" OR ")), ("select", Vec::from_iter(counts).join(", "))] {
+        let query = format!("{}={}", asked.0, asked.1.replace('%', "%25").replace(' ', "+"));
+        let page = user(&world, json!({})).get(&format!("/v1/shapes/tickets?offset=-1&{query}")).await;
+        assert_eq!(page.status, 200, "{}", asked.0);
+    }
+}
