@@ -41,6 +41,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [PGlite stayed stale for good after a migration](pglite-stays-stale-for-good-after-a-migration.md): `apps/pglite-stays-stale-for-good-after-a-migration`
 - [A server's rows came back for the next user](server-rendered-rows-come-back-for-the-next-user.md): `apps/server-rendered-rows-come-back-for-the-next-user`
 - [TanStack DB kept a guess in place of the real row](tanstack-keeps-a-guess-in-place-of-the-real-row.md): `apps/tanstack-keeps-a-guess-in-place-of-the-real-row`
+- [nginx served uncacheable answers one by one](nginx-serves-uncacheable-answers-one-by-one.md): `assumptions/nginx-serves-uncacheable-answers-one-by-one`
 - [A refused POST took every node out of nginx](refused-post-takes-every-node-out-of-nginx.md): `assumptions/refused-post-takes-every-node-out-of-nginx`
 - [A rolling restart failed requests behind nginx](rolling-restart-fails-requests-behind-nginx.md): `assumptions/rolling-restart-fails-requests-behind-nginx`
 - [Syncing a table stopped the subscription that fed it](syncing-a-table-stops-its-subscription.md): `assumptions/syncing-a-table-stops-its-subscription`
@@ -68,6 +69,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [An aggregate's groups ignored their collation](groups-ignore-the-collation.md): `core/groups-ignore-the-collation`
 - [An often updated related row held up the node](often-updated-related-row-holds-up-the-node.md): `core/often-updated-related-row-holds-up-the-node`
 - [A resume over a renewed permission froze the node](resume-over-a-renewed-permission-freezes-the-node.md): `core/resume-over-a-renewed-permission-freezes-the-node`
+- [An edge counted a store's outage as a client's time away](store-outage-counts-as-time-away-on-an-edge.md): `core/store-outage-counts-as-time-away-on-an-edge`
 - [A bulk update under a popular count froze the node](bulk-update-under-a-popular-count-freezes-the-node.md): `crashes/bulk-update-under-a-popular-count-freezes-the-node`
 - [One user's closed aggregates held up the log](closed-aggregates-of-one-user-hold-up-the-log.md): `crashes/closed-aggregates-of-one-user-hold-up-the-log`
 - [One user's aggregates froze the node](one-users-aggregates-freeze-the-node.md): `crashes/one-users-aggregates-freeze-the-node`
@@ -97,6 +99,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [Sorted lists outgrew the cache of groups](sorted-lists-outgrow-the-cache-of-groups.md): `live/sorted-lists-outgrow-the-cache-of-groups`
 - [An update of a row with many members froze the node](update-of-a-row-with-many-members-freezes-the-node.md): `live/update-of-a-row-with-many-members-freezes-the-node`
 - [Analyze in an open transaction keeps every leader out](analyze-in-an-open-transaction-keeps-every-leader-out.md): `maintenance/analyze-in-an-open-transaction-keeps-every-leader-out`
+- [`explain` suggested an index that Postgres refuses](explain-suggests-an-index-that-postgres-refuses.md): `maintenance/explain-suggests-an-index-that-postgres-refuses`
 - [A table's first client killed a concurrent index build](first-sync-kills-a-concurrent-index-build.md): `maintenance/first-sync-kills-a-concurrent-index-build`
 - [A table's first client made a parallel backup fail](first-sync-makes-a-parallel-backup-fail.md): `maintenance/first-sync-makes-a-parallel-backup-fail`
 - [An index on a function made a table unreadable](index-with-a-function-makes-a-table-unreadable.md): `maintenance/index-with-a-function-makes-a-table-unreadable`
@@ -111,6 +114,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [An upgrade opened a table that was withheld](upgrade-opens-a-table-that-was-withheld.md): `operator/upgrade-opens-a-table-that-was-withheld`
 - [Changed limits reached only the node that was restarted](changed-limits-are-ignored-without-a-warning.md): `permissions/changed-limits-are-ignored-without-a-warning`
 - [The check against policies passed shapes that differ](check-against-rls-passes-shapes-that-differ.md): `permissions/check-against-rls-passes-shapes-that-differ`
+- [`shapes check` passed shapes that no client could get](check-passes-shapes-that-cannot-be-served.md): `permissions/check-passes-shapes-that-cannot-be-served`
 - [An imported function ignored its OUT parameters](imported-function-ignores-its-out-parameters.md): `permissions/imported-function-ignores-its-out-parameters`
 - [An imported function lost the type of a default](imported-function-loses-the-type-of-a-default.md): `permissions/imported-function-loses-the-type-of-a-default`
 - [An imported function read another schema's table](imported-function-reads-another-schemas-table.md): `permissions/imported-function-reads-another-schemas-table`
@@ -118,10 +122,12 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [An imported policy refused the users that it admits](imported-policy-refuses-the-users-that-it-admits.md): `permissions/imported-policy-refuses-the-users-that-it-admits`
 - [An imported policy took an empty claim for a value](imported-policy-takes-an-empty-claim-for-a-value.md): `permissions/imported-policy-takes-an-empty-claim-for-a-value`
 - [A new epoch brought back a looser shape](new-epoch-brings-back-a-looser-shape.md): `permissions/new-epoch-brings-back-a-looser-shape`
+- [One failing filter got all of a user's filters refused](one-failing-filter-refuses-all-of-a-users-filters.md): `permissions/one-failing-filter-refuses-all-of-a-users-filters`
 - [A restart with a bad file broke every node](restart-with-a-bad-file-breaks-every-node.md): `permissions/restart-with-a-bad-file-breaks-every-node`
 - [A rotated key with no new id was not fetched](rotated-key-without-an-id-is-not-fetched.md): `permissions/rotated-key-without-an-id-is-not-fetched`
 - [A subquery that compared a column with itself was served](subquery-that-compares-a-column-with-itself-is-served.md): `permissions/subquery-that-compares-a-column-with-itself-is-served`
 - [Tightening an old shape missed its open streams](tightening-an-old-shape-misses-open-streams.md): `permissions/tightening-an-old-shape-misses-open-streams`
+- [`why` failed on shapes that are served](why-fails-on-shapes-that-are-served.md): `permissions/why-fails-on-shapes-that-are-served`
 - [An edge kept using a serve node that failed its check](edge-keeps-using-a-serve-node-that-fails-its-check.md): `record/edge-keeps-using-a-serve-node-that-fails-its-check`
 - [One broken route between NATS servers stopped the cluster](one-broken-route-between-nats-servers-stops-the-cluster.md): `record/one-broken-route-between-nats-servers-stops-the-cluster`
 - [Passing refusals made the client download its saved rows again](passing-refusals-make-the-client-drop-its-saved-rows.md): `record/passing-refusals-make-the-client-drop-its-saved-rows`
@@ -130,6 +136,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A leader that nobody could call stalled everybody](unreachable-leader-stalls-everybody-and-all-look-healthy.md): `record/unreachable-leader-stalls-everybody-and-all-look-healthy`
 - [A locked table stopped lists that did not include it](locked-table-stops-lists-that-do-not-include-it.md): `related/locked-table-stops-lists-that-do-not-include-it`
 - [A related shape's filter missed a key that had trailing spaces](related-filter-misses-a-padded-key.md): `related/related-filter-misses-a-padded-key`
+- [A credentials file with trailing spaces was refused](credentials-with-trailing-spaces-are-refused.md): `reported/credentials-with-trailing-spaces-are-refused`
 - [A failed guess showed half of a write](failed-guess-shows-half-of-a-write.md): `reported/failed-guess-shows-half-of-a-write`
 - [A guess ignored that `citext` has no case](guess-ignores-that-citext-has-no-case.md): `reported/guess-ignores-that-citext-has-no-case`
 - [A moved row vanished from a list in byte order](moved-row-vanishes-from-a-list-in-byte-order.md): `reported/moved-row-vanishes-from-a-list-in-byte-order`
@@ -150,6 +157,8 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A `citext` key was never served if the extension had its own schema](citext-in-its-own-schema-is-never-served.md): `totals/citext-in-its-own-schema-is-never-served`
 - [Two keys that printed alike became one row](keys-that-print-alike-lose-a-row.md): `totals/keys-that-print-alike-lose-a-row`
 - [A new label of an enum broke a live minimum](new-enum-label-breaks-a-minimum.md): `totals/new-enum-label-breaks-a-minimum`
+- [One longer row ended a few filtered counts](one-longer-row-ends-a-few-filtered-counts.md): `totals/one-longer-row-ends-a-few-filtered-counts`
+- [One user's `citext` got a shape refused for everybody](strangers-citext-refuses-everybodys-shape.md): `totals/strangers-citext-refuses-everybodys-shape`
 - [A base backup made new streams connect to Postgres](base-backup-makes-new-streams-connect-to-postgres.md): `upkeep/base-backup-makes-new-streams-connect-to-postgres`
 - [The check against policies failed on a key with a time](check-against-rls-fails-on-a-key-with-a-time.md): `upkeep/check-against-rls-fails-on-a-key-with-a-time`
 - [On a subscriber, a guest got rows from after her access had run out](expired-guest-gets-a-subscribers-later-rows.md): `upkeep/expired-guest-gets-a-subscribers-later-rows`
@@ -279,6 +288,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [`admitted/refusal-shows-that-hidden-rows-are-large`](../../tests/known-issues/admitted/refusal-shows-that-hidden-rows-are-large.mjs) ([notes](refusal-shows-that-hidden-rows-are-large.md))
 - [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs) ([notes](updates-fail-after-pg-upgrade-to-18.md))
 - [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs) ([notes](generated-column-makes-the-applications-updates-fail.md))
+- [`assumptions/valid-tokens-of-a-jwks-get-401`](../../tests/known-issues/assumptions/valid-tokens-of-a-jwks-get-401.mjs) ([notes](valid-tokens-of-a-jwks-get-401.md))
 - The three bugs of [`pglite-sync`](pglite-after-a-cut-response.md), whose scripts are back in `operations`. No server can mend them.
 
 ## Not reached yet
@@ -289,9 +299,7 @@ Each script begins with its bug's cause.
 - [`apps/types-accept-a-misspelt-relation`](../../tests/known-issues/apps/types-accept-a-misspelt-relation.mjs)
 - [`apps/types-of-aggregates-ignore-parsers`](../../tests/known-issues/apps/types-of-aggregates-ignore-parsers.mjs)
 - [`assumptions/default-on-a-key-column-makes-clients-refetch`](../../tests/known-issues/assumptions/default-on-a-key-column-makes-clients-refetch.mjs)
-- [`assumptions/nginx-serves-uncacheable-answers-one-by-one`](../../tests/known-issues/assumptions/nginx-serves-uncacheable-answers-one-by-one.mjs)
 - [`assumptions/reindex-changes-the-key-for-good`](../../tests/known-issues/assumptions/reindex-changes-the-key-for-good.mjs)
-- [`assumptions/valid-tokens-of-a-jwks-get-401`](../../tests/known-issues/assumptions/valid-tokens-of-a-jwks-get-401.mjs)
 - [`assumptions/waiting-for-a-position-takes-twelve-seconds`](../../tests/known-issues/assumptions/waiting-for-a-position-takes-twelve-seconds.mjs)
 - [`channels/dead-connection-uses-up-the-users-quota`](../../tests/known-issues/channels/dead-connection-uses-up-the-users-quota.mjs)
 - [`channels/spent-budget-empties-open-queries-at-a-reconnect`](../../tests/known-issues/channels/spent-budget-empties-open-queries-at-a-reconnect.mjs)
@@ -299,23 +307,15 @@ Each script begins with its bug's cause.
 - [`clock/rows-that-came-due-make-a-resume-slow`](../../tests/known-issues/clock/rows-that-came-due-make-a-resume-slow.mjs)
 - [`clock/strangers-rows-cause-a-refetch-each-second`](../../tests/known-issues/clock/strangers-rows-cause-a-refetch-each-second.mjs)
 - [`core/latest-related-row-never-catches-up-after-an-outage`](../../tests/known-issues/core/latest-related-row-never-catches-up-after-an-outage.mjs) ([notes](latest-related-row-never-catches-up-after-an-outage.md))
-- [`core/store-outage-counts-as-time-away-on-an-edge`](../../tests/known-issues/core/store-outage-counts-as-time-away-on-an-edge.mjs) ([notes](store-outage-counts-as-time-away-on-an-edge.md))
 - [`core/touching-a-project-retests-its-tasks-for-every-member`](../../tests/known-issues/core/touching-a-project-retests-its-tasks-for-every-member.mjs) ([notes](touching-a-project-retests-its-tasks-for-every-member.md))
 - [`history/new-default-before-a-crash-makes-everybody-refetch`](../../tests/known-issues/history/new-default-before-a-crash-makes-everybody-refetch.mjs)
-- [`maintenance/explain-suggests-an-index-that-postgres-refuses`](../../tests/known-issues/maintenance/explain-suggests-an-index-that-postgres-refuses.mjs) ([notes](explain-suggests-an-index-that-postgres-refuses.md))
 - [`maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`](../../tests/known-issues/maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique.mjs) ([notes](new-primary-key-ends-queries-that-need-the-old-one-unique.md))
-- [`permissions/check-passes-shapes-that-cannot-be-served`](../../tests/known-issues/permissions/check-passes-shapes-that-cannot-be-served.mjs)
-- [`permissions/one-failing-filter-refuses-all-of-a-users-filters`](../../tests/known-issues/permissions/one-failing-filter-refuses-all-of-a-users-filters.mjs)
-- [`permissions/why-fails-on-shapes-that-are-served`](../../tests/known-issues/permissions/why-fails-on-shapes-that-are-served.mjs)
 - [`record/window-that-grows-after-new-statistics-is-refetched`](../../tests/known-issues/record/window-that-grows-after-new-statistics-is-refetched.mjs)
 - [`related/each-change-of-permission-looks-up-every-related-row`](../../tests/known-issues/related/each-change-of-permission-looks-up-every-related-row.mjs)
 - [`related/nested-relations-fall-behind-an-import`](../../tests/known-issues/related/nested-relations-fall-behind-an-import.mjs)
 - [`related/relation-with-a-rare-match-is-scanned-for-each-change`](../../tests/known-issues/related/relation-with-a-rare-match-is-scanned-for-each-change.mjs)
-- [`reported/credentials-with-trailing-spaces-are-refused`](../../tests/known-issues/reported/credentials-with-trailing-spaces-are-refused.mjs)
 - [`searches/count-with-a-search-makes-leaving-a-team-late`](../../tests/known-issues/searches/count-with-a-search-makes-leaving-a-team-late.mjs)
 - [`searches/moving-projects-makes-filtered-windows-late`](../../tests/known-issues/searches/moving-projects-makes-filtered-windows-late.mjs)
-- [`totals/one-longer-row-ends-a-few-filtered-counts`](../../tests/known-issues/totals/one-longer-row-ends-a-few-filtered-counts.mjs)
-- [`totals/strangers-citext-refuses-everybodys-shape`](../../tests/known-issues/totals/strangers-citext-refuses-everybodys-shape.mjs)
 - [`writes/takeover-from-a-frozen-tab-gets-slower`](../../tests/known-issues/writes/takeover-from-a-frozen-tab-gets-slower.mjs)
 
 ## Tests that these fixes changed

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use sv_log::{BatchLog, Config};
 use sv_model::Position;
-use sv_ports::LogWriter;
+use sv_ports::{LogEvent, LogWriter};
 
 use crate::script::*;
 
@@ -196,4 +196,25 @@ async fn a_pacing_reader_that_has_stopped_is_not_waited_for() {
     let directory = tempfile::tempdir().unwrap();
     let (mut writer, _reader) = outrun(&open(directory.path()).await).await;
     writer.saved().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the reader was told to start again")]
+async fn known_issue_a_pacing_reader_that_begins_far_behind_is_waited_for() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut writer = Writer::take_over(&*open(directory.path()).await).await.unwrap();
+    let place = writer.place();
+    writer.row_bytes = 20_000;
+    (0..38).for_each(|_| writer.publish(1));
+    writer.saved().await.unwrap();
+    drop(writer);
+
+    let log = open(directory.path()).await;
+    let mut writer = Writer::take_over(&*log).await.unwrap();
+    assert!(matches!(Reader::new(&*log, place.clone()).next().await, LogEvent::Batch(_)));
+    let mut reader = Reader::new(&*log.paced(), place);
+    writer.row_bytes = 20_000;
+    (0..150).for_each(|_| writer.publish(1));
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    reader.reach(writer.position).await;
 }
