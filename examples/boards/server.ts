@@ -26,6 +26,7 @@ const onMyTask = (sql: string) => `WITH task AS (SELECT id FROM tasks WHERE ${MY
 const handlers: Record<string, Handler> = {
   add: statement(["id", "team_id", "title", "rank"], `INSERT INTO tasks SELECT $2, $3, $4, 'todo', NULL, $5 WHERE $3 IN (${MY_TEAMS})`),
   move: statement(["id", "status", "rank"], `UPDATE tasks SET status = $3, rank = $4 WHERE ${MY_TASK}`),
+  rerank: statement(["id", "rank"], `UPDATE tasks SET rank = $3 WHERE ${MY_TASK}`),
   rename: statement(["id", "title"], `UPDATE tasks SET title = $3 WHERE ${MY_TASK}`),
   assign: statement(["id", "assignee_id"], `UPDATE tasks SET assignee_id = $3 WHERE ${MY_TASK}`),
   label: statement(["task_id", "name"], onMyTask("INSERT INTO labels SELECT id, $3 FROM task ON CONFLICT DO NOTHING")),

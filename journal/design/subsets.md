@@ -56,7 +56,7 @@ const { data, fetchNextPage } = useLiveInfiniteQuery(
   With `replica: 'full'` updates stay updates, which matters if your `awaitMatch` looks at the operation.
 - **Retry a reply that is cut short.** The client retries a request that fails, but not a subset whose body ends early, as when a node dies while sending it. [This `fetchClient`](../../docs/from-electric.md#what-is-not-supported) makes it do so.
 - **A list that changes can load the whole shape.** When a row of an ordered query is deleted or changes its place, TanStack DB (0.9.2) asks again for every row that matches the query, with no limit.
-  The result is right, but for a large list that changes often, use windows, as [the demo](../../examples/boards/web/Backlog.tsx) does.
+  The result is right, but for a large list that changes often, use windows, as [the demo](../../examples/boards/web/Column.tsx) does.
 
 ## The request and the reply
 

@@ -70,7 +70,7 @@ export async function startJudge(database: Client) {
         const all = [...tasks.values()].filter(isIn).sort((a, b) => b.rank - a.rank || (a.id < b.id ? -1 : 1))
         const total = deep.rows.filter(isIn).reduce((sum, group) => sum + group.count, all.length)
         const middle = all.filter(({ rank }) => rank > Number(from)).length
-        const listed = from ? all.slice(Math.max(middle - 60, 0), middle + 60) : all.slice(0, 25 * Math.ceil((cards?.length || 1) / 25))
+        const listed = all.slice(Math.max(middle - 60, 0), middle + 60)
         return (count ?? total) === total && (!cards || `${cards}` === `${listed.map(textOf)}`)
       })
     }

@@ -7,12 +7,15 @@ import { setTimeout as sleep } from "node:timers/promises"
 import pg from "pg"
 import { chromium, type Page } from "playwright-core"
 import { type State, startJudge, watch } from "./judge"
+import { checkMishaps } from "./mishaps"
+import { card, enter, loaded, says } from "./page"
 
 const { DATABASE_URL, PORT, SERVE_URLS = "", STATUS_PASSWORD = "", CHROMIUM, FAULTS = "", SCREENSHOT } = process.env
 const database = new pg.Client(DATABASE_URL)
 await database.connect()
-const judge = await startJudge(database)
 const browser = await chromium.launch({ executablePath: CHROMIUM })
+await checkMishaps(browser, `http://127.0.0.1:${PORT}`, database)
+const judge = await startJudge(database)
 const errors: Error[] = []
 
 async function signIn(name: string) {
@@ -32,15 +35,6 @@ async function signIn(name: string) {
   await page.goto(`http://127.0.0.1:${PORT}/?user=${name}`)
   await loaded(page)
   return user
-}
-
-const loaded = (page: Page) => page.waitForFunction("document.querySelector('data') && !document.querySelector('[aria-busy=true]')")
-const says = (page: Page, text: string) => page.locator("output").getByText(text, { exact: true }).waitFor()
-const card = (page: Page, status: string, text: string) => page.locator(`#${status} li`, { hasText: text })
-
-async function enter(page: Page, label: string, text: string) {
-  await page.getByPlaceholder(label).fill(text)
-  await page.keyboard.press("Enter")
 }
 
 /** Colleagues keep moving the cards, so a real pointer could pick up another. */
@@ -84,7 +78,7 @@ for (const [direction, screens] of [[1, 45], [-1, 20]] as const) {
   if (direction > 0) assert(await keepsItsPlaceAtTheTop(ada), "the list skipped the tasks that it had just loaded")
 }
 await card(ada, "done", "").last().scrollIntoViewIfNeeded()
-await card(ada, "done", "").nth(49).waitFor({ state: "attached" })
+await card(ada, "done", "").nth(99).waitFor({ state: "attached" })
 
 // Ada works on a new task while she is offline, and reloads. Ben has joined her team, and gets it all when she is back.
 await ben.click("nav [data-team=Design]")

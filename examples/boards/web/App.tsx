@@ -1,5 +1,5 @@
 import { ClientProvider, useQuery, useStatus, useWrites } from "@sharedview/client/react"
-import { useEffect, useState, useSyncExternalStore } from "react"
+import { useCallback, useEffect, useState, useSyncExternalStore } from "react"
 import { createRoot } from "react-dom/client"
 import { Board } from "./Board"
 import { Detail } from "./Detail"
@@ -8,13 +8,14 @@ import { Avatar, Field, UserChoice } from "./parts"
 import { client, me, url, writes } from "./sync"
 
 function App() {
-  const [assignee, setAssignee] = useState<string | null>(null)
-  const [search, setSearch] = useState("")
-  const openTask = useSyncExternalStore(onHashChange, () => location.hash.slice(1))
+  const [assignee, setAssignee] = useParameter("assignee")
+  const [search, setSearch] = useParameter("search")
+  const openTask = useSyncExternalStore(onNavigation, () => location.hash.slice(1))
   const teams = useQuery("teams", { orderBy: 'id COLLATE "C"', limit: 100 })
   const members = useQuery("members")
   const mine = members.rows.map((member) => member.team_id).sort()
   const [team_id] = mine
+  const showSearch = useCallback((input: HTMLInputElement | null) => void (input && Object.assign(input, { value: search })), [search])
   const changing = useWrites(writes).pending.map(({ args }) => args)
   const add = (title: string) => team_id && writes.run("add", { id: crypto.randomUUID().slice(-10), team_id, title, rank: Date.now() })
   return (
@@ -26,12 +27,12 @@ function App() {
             {id}
           </button>
         ))}
-        <input type="search" placeholder="Search" onChange={({ target }) => target.value || setSearch("")}
+        <input type="search" ref={showSearch} placeholder="Search" onChange={({ target }) => target.value || setSearch("")}
           onKeyUp={({ key, currentTarget }) => key === "Enter" && setSearch(currentTarget.value)} />
-        <UserChoice none="Any assignee" value={assignee} onChange={setAssignee} />
+        <UserChoice none="Any assignee" value={assignee} onChange={(id) => setAssignee(id ?? "")} />
         {team_id && <Field label={`Add a task for ${team_id}`} onEnter={add} />}
       </nav>
-      <main data-assignee={assignee} data-search={search || undefined}>
+      <main data-assignee={assignee || undefined} data-search={search || undefined}>
         <Board key={`${assignee} ${search}`} assignee={assignee} search={search} />
         {openTask && <Detail key={openTask} id={openTask} />}
       </main>
@@ -49,7 +50,8 @@ function Header() {
       <h1>Kestrel Boards</h1>
       <p>Drag a card, or open it. Join or leave a team. Go offline, keep working, and reload.</p>
       {refusal && <button role="alert" onClick={() => setRefusal("")}>Undone: {refusal}</button>}
-      <output className={status} title={error?.message}>{status}{pending.length > 0 && `, ${pending.length} to send`}</output>
+      {error && !isOffline() && <span role="alert">Not sent yet: {error.message}</span>}
+      <output className={status}>{status}{pending.length > 0 && `, ${pending.length} to send`}</output>
       <label><input type="checkbox" defaultChecked={isOffline()} onChange={({ target }) => setOffline(target.checked)} /> Go offline</label>
       <a href={`${url}/status`} target="_blank" rel="noopener">Engine</a>
       {users.rows.map((user) => <a key={user.id} href={`?user=${user.id}`} target="_blank" rel="noopener" aria-current={user.id === me}><Avatar user={user} /></a>)}
@@ -57,9 +59,22 @@ function Header() {
   )
 }
 
-function onHashChange(listener: () => void) {
-  addEventListener("hashchange", listener)
-  return () => removeEventListener("hashchange", listener)
+/** State that is kept in the address. A reload then asks for the same queries, which are the ones that the device has saved. */
+function useParameter(name: string) {
+  const value = useSyncExternalStore(onNavigation, () => new URLSearchParams(location.search).get(name) ?? "")
+  function choose(chosen: string) {
+    const address = new URL(location.href)
+    if (chosen) address.searchParams.set(name, chosen)
+    else address.searchParams.delete(name)
+    history.replaceState(null, "", address)
+    dispatchEvent(new PopStateEvent("popstate"))
+  }
+  return [value, choose] as const
+}
+
+function onNavigation(listener: () => void) {
+  addEventListener("popstate", listener)
+  return () => removeEventListener("popstate", listener)
 }
 
 createRoot(document.getElementById("root") as Element).render(<ClientProvider client={client}><App /></ClientProvider>)

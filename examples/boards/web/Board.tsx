@@ -1,12 +1,13 @@
-import { useInfiniteQuery, useQuery } from "@sharedview/client/react"
+import { useQuery } from "@sharedview/client/react"
 import type { DragEvent } from "react"
-import { Backlog } from "./Backlog"
-import { and, Card, type Filter, include } from "./Card"
+import { and, type Filter } from "./Card"
+import { Column } from "./Column"
+import { ranksBetween } from "./ranks"
 import { type Task, writes } from "./sync"
 
 const COLUMNS = [["backlog", "Backlog"], ["todo", "To do"], ["doing", "Doing"], ["done", "Done"]] as const
 
-export function Board({ assignee, search }: { assignee: string | null; search: string }) {
+export function Board({ assignee, search }: { assignee: string; search: string }) {
   let filter: Filter = { values: [] }
   if (assignee) filter = and(filter, "assignee_id =", assignee)
   if (search) filter = and(filter, "title ILIKE", `%${search.replace(/[\\%_]/g, "\\$&")}%`)
@@ -18,25 +19,21 @@ export function Board({ assignee, search }: { assignee: string | null; search: s
         {name}
         {counts.status !== "loading" && <data>{(counts.rows.find((row) => row.status === status)?.n ?? 0).toLocaleString("en")}</data>}
       </h2>
-      {status === "backlog" ? <Backlog filter={and(filter, "status =", status)} /> : <Column filter={and(filter, "status =", status)} />}
+      <Column filter={and(filter, "status =", status)} />
     </section>
   ))
 }
 
-function Column({ filter }: { filter: Filter }) {
-  const { rows, status, loadMore } = useInfiniteQuery("tasks", { ...filter, include, orderBy: "rank DESC", limit: 25 })
-  return (
-    <ol aria-busy={status === "loading"} onScroll={({ currentTarget: it }) => it.scrollHeight - it.scrollTop < 2 * it.clientHeight && loadMore()}>
-      {rows.map((task) => <Card key={task.id} task={task} />)}
-    </ol>
-  )
-}
-
 /** A card goes above the one on which it is dropped, or else to the top of the column. */
-function drop({ target, dataTransfer }: DragEvent, status: Task["status"]) {
-  const below = (target as Element).closest("li")
-  const above = below?.previousElementSibling as HTMLElement | undefined
-  const rank = below && above ? (Number(above.dataset.rank) + Number(below.dataset.rank)) / 2 : Date.now()
+function drop({ target, currentTarget, dataTransfer }: DragEvent, status: Task["status"]) {
   const id = dataTransfer.getData("task")
-  if (id) writes.run("move", { id, status, rank })
+  const cards = [...currentTarget.querySelectorAll("li")].filter(({ dataset }) => dataset.id !== id)
+  const below = (target as Element).closest("li")
+  if (!id || below?.dataset.id === id) return
+  const rankOf = (card?: HTMLElement) => Number(card?.dataset.rank ?? 0)
+  if (!below) return void writes.run("move", { id, status, rank: Math.max(Date.now(), rankOf(cards[0]) + 1) })
+  const above = cards.slice(0, cards.indexOf(below)).reverse()
+  const [rank = 0, ...raised] = ranksBetween(rankOf(below), above.map(rankOf))
+  for (const [at, rank] of [...raised.entries()].reverse()) writes.run("rerank", { id: `${above[at]?.dataset.id}`, rank })
+  writes.run("move", { id, status, rank })
 }

@@ -14,7 +14,7 @@ export const include = { assignee: true, labels: { orderBy: "name" } } as const
 
 /** A task stays the same object until it or one of its related rows changes, so a change renders one card. */
 export const Card = memo(({ task }: { task: ResultOf<"tasks", { include: typeof include }> }) => (
-  <li draggable data-team={task.team_id} data-rank={task.rank} onDragStart={({ dataTransfer }) => dataTransfer.setData("task", task.id)}>
+  <li draggable data-id={task.id} data-team={task.team_id} data-rank={task.rank} onDragStart={({ dataTransfer }) => dataTransfer.setData("task", task.id)}>
     <a href={`#${task.id}`} draggable={false}>
       <b>{task.title}</b>
       <small>{task.id}</small>

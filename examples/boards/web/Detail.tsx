@@ -1,5 +1,5 @@
 import { useQuery, useStatus } from "@sharedview/client/react"
-import { Avatar, Field, UserChoice } from "./parts"
+import { Avatar, EditableText, Field, UserChoice } from "./parts"
 import { writes } from "./sync"
 
 export function Detail({ id }: { id: string }) {
@@ -16,7 +16,7 @@ export function Detail({ id }: { id: string }) {
     <aside>
       {close}
       <small>{task.team_id} · {id} · {task.status}</small>
-      <Field key={task.title} label="Title" value={task.title} onEnter={(title) => writes.run("rename", { id, title })} />
+      <EditableText label="Title" value={task.title} onSave={(title) => writes.run("rename", { id, title })} />
       <UserChoice none="Unassigned" value={task.assignee_id} onChange={(assignee_id) => writes.run("assign", { id, assignee_id })} />
       <p>
         {["bug", "feature", "urgent"].map((name) => (

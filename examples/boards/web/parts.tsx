@@ -1,15 +1,31 @@
 import type { RowOf } from "@sharedview/client"
 import { useQuery } from "@sharedview/client/react"
+import { useState } from "react"
 
 export function Avatar({ user }: { user: RowOf<"users"> | null }) {
   return user && <abbr title={user.name} style={{ background: user.color }}>{user.name[0]}</abbr>
 }
 
 /** A text field that is submitted with Enter. */
-export function Field({ label, value, onEnter }: { label: string; value?: string; onEnter(text: string): void }) {
+export function Field({ label, onEnter }: { label: string; onEnter(text: string): void }) {
   return (
     <form action={(form) => void onEnter(form.get("text") as string)}>
-      <input name="text" placeholder={label} defaultValue={value} autoComplete="off" required />
+      <input name="text" placeholder={label} autoComplete="off" required />
+    </form>
+  )
+}
+
+/** A text that is saved with Enter, or by leaving it. It follows other people's changes, except while it is being edited. */
+export function EditableText({ label, value, onSave }: { label: string; value: string; onSave(text: string): void }) {
+  const [draft, setDraft] = useState<string>()
+  function save() {
+    if (draft?.trim() && draft !== value) onSave(draft)
+    setDraft(undefined)
+  }
+  return (
+    <form onSubmit={(event) => { event.preventDefault(); save() }}>
+      <input placeholder={label} value={draft ?? value} onChange={({ target }) => setDraft(target.value)} onBlur={save} autoComplete="off" />
+      {draft !== undefined && <small>Not saved yet: press Enter.</small>}
     </form>
   )
 }

@@ -10,16 +10,19 @@ import { and, Card, type Filter, include } from "./Card"
 const [LIMIT, SPARE] = [60, 25]
 
 function useStretch(filter: Filter, from: number) {
-  const above = useQuery("tasks", { ...and(filter, "rank >", from), include, orderBy: "rank, id DESC", limit: LIMIT })
+  const isAtTop = from === Infinity
+  const above = useQuery(isAtTop ? null : "tasks", { ...and(filter, "rank >", from), include, orderBy: "rank, id DESC", limit: LIMIT })
   const below = useQuery("tasks", { ...and(filter, "rank <=", from), include, orderBy: "rank DESC", limit: LIMIT })
-  const isLoading = above.status === "loading" || below.status === "loading"
+  const isLoading = (above.status === "loading" && !isAtTop) || below.status === "loading"
   return { isLoading, above: isLoading ? [] : above.rows, below: isLoading ? [] : below.rows }
 }
 
-export function Backlog({ filter }: { filter: Filter }) {
+export function Column({ filter }: { filter: Filter }) {
   const [from, setFrom] = useState(Infinity)
   const [next, setNext] = useState(from)
   const { isLoading, above, below } = useStretch(filter, from)
+  // A reload begins at the top, and only open queries stay on the device.
+  useStretch(filter, Infinity)
   if (!useStretch(filter, next).isLoading && next !== from) setFrom(next)
   const tasks = [...above.toReversed(), ...below]
 
