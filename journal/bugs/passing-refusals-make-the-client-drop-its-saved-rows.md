@@ -21,3 +21,11 @@ The copy is only in memory. After `patience` the query is still `loading` and le
 ## Tests
 
 They are in `clients/typescript/test`. `network.test.ts`: "a query that the others have gone on without catches up, and downloads nothing again".
+
+## The same mistake over POST
+
+A channel by POST gets a 429 as a whole if many of its shapes are refused. After four, the client refetched every query. Now each catches up over HTTP from its rows. And `patience` runs for such a query only while a checkpoint of other queries waits for it, so if all are refused, all keep their rows. The test is "rows stay while every query is refused for a passing reason, and nothing is downloaded again".
+
+## Why one refused query among live ones still shows no rows
+
+Suppose that a commit changes queries A and B, and the engine refuses A for a minute. The client can show B's change beside A's old rows, which is no state that Postgres ever had. It can hold B back for that minute. Or it can hide A. There is nothing else, and the first is a wrong answer. The default hides A after 2 s, since B's changes are promised by then, and `patience: Infinity` holds B instead ("with endless `patience`, such a query keeps its rows and the others wait for it"). The test in `known-issues.test.ts` asks for A's rows by default, and "one query that keeps ending does not stop the others for good" asks for B's changes in the same story. So the first is still expected to fail.

@@ -159,8 +159,10 @@ export class Connection {
       const status = REFUSALS[frame.code]
       return this.#lose(status ? new QueryError(frame.reason, status) : undefined)
     }
-    if (frame.type === "opened") this.canOpen = this.#isWebSocket && frame.opens === true
-    if (frame.type === "opened") this.#silence = frame.heartbeat + Math.max(frame.heartbeat / 2, MIN_LATENESS)
+    if (frame.type === "opened") {
+      this.canOpen = this.#isWebSocket && frame.opens === true
+      this.#silence = frame.heartbeat + Math.max(frame.heartbeat / 2, MIN_LATENESS)
+    }
     if (frame.type === "checkpoint") {
       // A link's first checkpoint may only repeat the cursor, with the large frame still to come.
       const isRepeat = frame.position === this.#position && !this.#isSettled

@@ -107,7 +107,7 @@ export type Effect =
   | { type: "reconnect" }
   /** A shape's ticket has expired, or belongs to another user than its handle does. */
   | { type: "renew"; id?: number }
-  /** Nothing is published until these queries have been refetched, or `impatient` names them. It replaces the last. */
+  /** Nothing is published until these queries have caught up, or `impatient` names them. It replaces the last. */
   | { type: "hold"; queries: QueryKey[] }
   /** Statuses may have changed too. `changes` are what made the delta, and make the same of another client's state. */
   | { type: "publish"; delta?: Delta; changes?: Changes; isCheckpoint: boolean }
@@ -125,6 +125,8 @@ interface Life {
   relations?: readonly Relation[]
   aside: Message[][]
   isWhole: boolean
+  /** It goes on from rows that were exact at the cursor, and is no refetch. */
+  isResuming?: boolean
   /** Until its first page, its rows, handle and offset are those of the same window with this smaller limit. */
   growsFrom?: number
   /** An aggregate's totals. Its messages go here, and become edits at a checkpoint. */
@@ -470,7 +472,7 @@ export class Core {
     this.#resumes = 0
   }
 
-  /** The cursor is about to move without a member, which then catches up from there by itself, with a copy of its rows. */
+  /** A member leaves the channel, and catches up from the cursor by itself, with a copy of its rows. */
   #rejoin({ query, handle, relations, groups, parts, isWhole }: Life) {
     for (const [number, key] of isWhole ? [] : this.#resultKeys(query.key).entries()) {
       const { edits } = copyOf(this.state.results.get(key)!, this.state.rows)
@@ -478,7 +480,7 @@ export class Core {
       parts[number]!.edits = edits
     }
     const { cursor, cursor_check } = this.#cursor
-    this.#begin(query, { handle, offset: `${cursor}_${cursor_check ?? 0}`, relations, groups, parts })
+    this.#begin(query, { handle, offset: `${cursor}_${cursor_check ?? 0}`, relations, groups, parts, isResuming: true })
   }
 
   #takeRefusal(life: Life, { type, status, headers, body }: Refusal & { type: string }) {
@@ -542,8 +544,11 @@ export class Core {
     // An older engine may be unable to read the cursor.
     const isForCursor = error.status === 400 && this.#cursor.cursor !== undefined
     if (isForCursor) [this.#cursor, this.#hasNewCheckpoint] = [{}, false]
-    for (const { query, stage } of this.#onChannel()) {
-      if (isForShapes || isForCursor) this.#refetch(query)
+    for (const life of this.#onChannel()) {
+      const { query, stage } = life
+      if (isForCursor) this.#refetch(query)
+      else if (isForShapes && stage === "joining") this.#fetch(life)
+      else if (isForShapes) this.#rejoin(life)
       // Any other refusal may be a gateway's, of only this transport.
       else if (stage === "joining" && error.status === 413) this.#fail(query, error)
       else if (stage === "joining") query.error = error
@@ -554,10 +559,13 @@ export class Core {
     return [...this.#lives.values()].filter(({ stage }) => stage !== "fetching")
   }
 
-  /** The queries that are shown, and are not at the cursor since they are being refetched. */
+  /** The queries that are shown, and are being refetched. One that resumes counts only while a checkpoint waits for it. */
   #lagging(): QueryKey[] {
-    const isLagging = (key: QueryKey) => !this.#withdrawn.has(key) && !isAtCursor(this.#queries.get(key)?.life)
-    return [...this.state.results.keys()].filter((key) => !isRelationKey(key) && isLagging(key))
+    return [...this.state.results.keys()].filter((key) => {
+      const life = this.#queries.get(key)?.life
+      if (isRelationKey(key) || this.#withdrawn.has(key) || isAtCursor(life)) return false
+      return this.#hasNewCheckpoint || !life?.isResuming
+    })
   }
 
   #resultKeys(key: QueryKey): QueryKey[] {
@@ -565,8 +573,8 @@ export class Core {
   }
 
   #takeWithdrawn(): Map<QueryKey, Advance | null> {
-    const keys = [...this.#withdrawn].flatMap((key) => this.#resultKeys(key))
-    const changes = new Map(keys.map((key) => [key, null]))
+    const changes = new Map<QueryKey, Advance | null>()
+    for (const query of this.#withdrawn) for (const key of this.#resultKeys(query)) changes.set(key, null)
     this.#withdrawn.clear()
     return changes
   }

@@ -91,6 +91,8 @@ export class Network {
       renewed: () => dispatch({ type: "retry" }),
       error: report,
     })
+    // By this name a node ends the client's former link, which may be dead and still count towards its user's limits.
+    const client = `${Math.random()}`
     this.#connection = new Connection(
       { url: `${this.#url}/v1/channel`, fetch: this.#fetch, WebSocket, transports },
       {
@@ -99,8 +101,8 @@ export class Network {
           const { cursor, entries } = core.opening()
           this.isFresh = this.#hasFreshTickets
           return openFrames(
-            cursor,
-            Array.from(entries, (entry) => this.#shapeOf(entry)),
+            { client, ...cursor },
+            entries.map((entry) => this.#shapeOf(entry)),
           )
         },
         frame: (frame) => {
@@ -218,8 +220,7 @@ export class Network {
   }
 
   async #prepare() {
-    const { entries } = this.#core.opening()
-    if (entries.some(({ query }) => isPersonal(query))) await this.token.update()
+    if (this.#core.opening().entries.some(({ query }) => isPersonal(query))) await this.token.update()
     const due = this.#ticketed().filter(({ renewAt }) => renewAt <= Date.now())
     if (due.length === 0) return
     await Promise.race([Promise.all(due.map((life) => this.#renew(life))), sleep(TICKET_PATIENCE, this.#closed.signal)])

@@ -9,7 +9,7 @@ export type Fetch = (url: string, init: RequestInit) => Promise<Response>
 
 export interface Answer {
   event: Extract<Event, { type: "page" | "refused" }>
-  ticket?: string
+  ticket?: string | null
   /** How many milliseconds to wait before asking again. */
   retryAfter?: number
   hasTimedOut?: boolean
@@ -69,17 +69,16 @@ function interpret(id: number, query: QueryKey, { status, headers }: Response, t
     return { ...refusal(id, status, lenientJson(text), Object.fromEntries(headers)), retryAfter }
   }
   const [handle, offset, header] = ["handle", "offset", "schema"].map((name) => headers.get(`electric-${name}`))
-  const ticket = headers.get("sharedview-ticket") ?? undefined
   const hint = "A proxy must pass on the engine's headers, and expose them to other origins"
   // A proxy may end a body cleanly although the node did not, and then only its syntax shows that.
   const given = handle && offset && JSON.parse(text)
-  // A long schema comes beside the body, if the request allows that.
+  // A long schema or ticket comes beside the body, if the request allows that.
   const schema = given && (given.schema ?? JSON.parse(header!))
   if (!schema) return refusal(id, 400, `the response is not a shape's. ${hint}`)
+  const { body = given, ticket = headers.get("sharedview-ticket") } = given
   if (isProxied(query) && !ticket) {
     return refusal(id, 400, `no ticket came: set --ticket-lifetime, and have the proxy add ticket_for. ${hint}`)
   }
-  const { body = given } = given
   const [messages, comparison] = typeof body.table === "string" ? [[], body] : [body]
   const isUpToDate = messages.at(-1)?.headers.control === "up-to-date"
   const page = { handle, offset, schema, messages, isUpToDate, comparison }

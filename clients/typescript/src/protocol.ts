@@ -59,6 +59,7 @@ export interface Cursor {
 
 export type OpenFrame = Cursor & {
   type: "open"
+  client?: string
   token?: string
   shapes: ShapeEntry[]
   more?: boolean
@@ -124,7 +125,7 @@ export function describe(status: number, body: unknown): string {
 const OPEN_LENGTH = 32_000
 
 /** Lists the shapes in as many frames as it takes. A token that shapes share is sent once in each frame. */
-export function openFrames(cursor: Cursor, shapes: ShapeEntry[]): OpenFrame[] {
+export function openFrames(cursor: Cursor & Pick<OpenFrame, "client">, shapes: ShapeEntry[]): OpenFrame[] {
   const frames: OpenFrame[] = []
   let length = Infinity
   for (const { token, ...shape } of shapes) {

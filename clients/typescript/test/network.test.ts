@@ -117,6 +117,25 @@ story("one query that keeps ending does not stop the others for good", async (wo
   await world.agrees(15_000)
 })
 
+story(
+  "with endless `patience`, such a query keeps its rows and the others wait for it",
+  async (world) => {
+    const queries = await follow(world, "mine", "others")
+    world.write()
+    for (let tenths = 0; tenths < 80; tenths++, await world.clock.pass(100)) {
+      const link = linkOf(world)
+      link?.listen()
+      for (const [id, { name }] of link?.members ?? []) if (name === "mine") link.endShape(id, 503)
+      link?.advance()
+      link?.deliver()
+    }
+    for (const { status } of queries) assert.equal(status, "behind")
+    await world.agrees(15_000)
+    assert.equal(world.firstSyncs, 2)
+  },
+  { patience: Infinity },
+)
+
 story("a first sync waits as long as a 429 says, and tells why it is loading", async (world) => {
   const query = world.open("mine")
   await world.clock.pass(0)
@@ -166,6 +185,35 @@ story(
   },
   { transport: "sse" },
 )
+
+story(
+  "rows stay while every query is refused for a passing reason, and nothing is downloaded again",
+  async (world) => {
+    const queries = await follow(world, "mine", "numbers")
+    for (const query of queries) query.subscribe(({ status }) => assert.notEqual(status, "loading"))
+    world.engine.refusals.push(429, 429, 429, 429)
+    linkOf(world).cut()
+    world.write()
+    assert((await refuseFor(world, 30, { status: 429 })) > 0)
+    await world.agrees(15_000)
+    assert.equal(world.firstSyncs, 2)
+  },
+  { transport: "sse" },
+)
+
+story("all of a client's links have one name, which no other client has", async (world) => {
+  await follow(world, "mine")
+  linkOf(world).cut()
+  await world.agrees()
+  await world.client.close()
+  world.start()
+  await follow(world, "mine")
+  const names = opens(world).map(({ client }) => client)
+  assert.deepEqual(
+    names.map((name) => names.indexOf(name)),
+    [0, 0, 2],
+  )
+})
 
 story(
   "tokens and tickets are renewed for hours with no refetch, and no pause",

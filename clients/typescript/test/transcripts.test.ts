@@ -5,7 +5,7 @@ import { test } from "node:test"
 import { createClient } from "../src/index.js"
 import { seeded } from "./helpers.js"
 import { Clock } from "./model/clock.js"
-import { App, type Line, TOKEN, transcripts } from "./transcripts/player.js"
+import { App, frameIn, type Line, TOKEN, transcripts } from "./transcripts/player.js"
 
 const ENGINE = "http://engine.test"
 
@@ -25,7 +25,7 @@ for (const [name, lines] of transcripts) {
         said.push({ connect: true })
         queueMicrotask(() => this.onopen?.())
       }
-      send = (text: string) => said.push({ client: JSON.parse(text) })
+      send = (text: string) => said.push({ client: frameIn(text) })
       close() {}
     }
     function fetch(url: string) {

@@ -1,5 +1,6 @@
 //! Decides whether a client may go on from where it says that it is, in either protocol.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use crate::access::holder::Holder;
 use crate::access::offset_age::OffsetAges;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
+use crate::channel::names::ClientNames;
 use crate::pages::{PageMemory, PageReader};
 use crate::stream::offset::{Offset, ReadAhead};
 use crate::transport::problem::Problem;
@@ -26,6 +28,7 @@ pub struct Admission {
     pub gate: Arc<Gate>,
     pub serve: Serve,
     pub offset_ages: OffsetAges,
+    pub client_names: ClientNames,
     /// It turns true when the node shuts down, and every live response must end.
     page_memory: Arc<PageMemory>,
 }
@@ -34,7 +37,7 @@ impl Admission {
     pub fn new(gate: Arc<Gate>, serve: Serve) -> Admission {
         let offset_ages = OffsetAges::open(gate.config.offset_ages_file.clone());
         let page_memory = PageMemory::new(gate.config.first_sync_bytes, gate.config.page_bytes);
-        Admission { page_memory, offset_ages, gate, serve }
+        Admission { page_memory, offset_ages, client_names: ClientNames::default(), gate, serve }
     }
 
     pub fn page_reader(
@@ -130,15 +133,23 @@ impl Admission {
             Offset::Through(_) if !user.has_hydrated(id) => {}
             _ => return Ok(None),
         }
-        let meter = Arc::new(user.begin_metered_read(id).await?);
+        // It is admitted as a new client, so that any other access paths are tried under the meter too.
+        let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+        let meter = match user.begin_metered_read(id).await {
+            Ok(meter) => Arc::new(meter),
+            // A budget that is spent stops only what would have to be read.
+            Err(spent) => {
+                let is_live = |subscription: Subscription, _| ready(Ok(subscription.is_live()));
+                let is_free = matches!(admit(&self.serve, shape, &client, is_live).await, Ok(true));
+                return is_free.then_some(None).ok_or(spent);
+            }
+        };
         let hydrate = |mut subscription: Subscription, _| {
             meter.clone().run((subscription.clone(), subscription.plan().charge), |tab| async move {
                 tab.into_iter().for_each(|tab| subscription.charge_to(tab));
                 subscription.hydrate().await
             })
         };
-        // It is admitted as a new client, so that any other access paths are tried under the meter too.
-        let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
         match admit(&self.serve, shape, &client, hydrate).await.map_err(|rejection| rejection.refusal) {
             // Admission orders a refetch itself, along with the next handle.
             Ok(()) | Err(Refusal::Refetch(_)) => Ok(None),

@@ -213,7 +213,8 @@ impl Subscription {
         }
     }
 
-    pub(crate) fn is_live(&self) -> bool {
+    /// Whether it follows the log already, so that another client costs no read of its rows.
+    pub fn is_live(&self) -> bool {
         self.0.shared.is_open().is_ok() && self.0.shared.tail.lock().position().is_some()
     }
 

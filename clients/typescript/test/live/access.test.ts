@@ -150,6 +150,17 @@ for (const transport of ["websocket", "sse"] as const) {
   )
 }
 
+test("a proxied query whose ticket is too long for Node's headers loads, and follows", async (t) => {
+  const proxy = await startProxy(() => ({
+    table: "boards",
+    where: `title <> '${"x".repeat(20_000)}'`,
+    ticket_for: "9",
+  }))
+  const client = createClient({ url: setting.url })
+  t.after(() => client.close())
+  await follows(client.query({ url: proxy }))
+})
+
 test("a query that is refused says why, and the others go on", async (t) => {
   const client = createClient({ url: setting.url, secret: setting.secret, token: token("1") })
   t.after(() => client.close())

@@ -141,7 +141,7 @@ export async function startProxy(define: (url: URL, request: IncomingMessage) =>
     const url = new URL(request.url!, setting.url)
     const added = define(url, request)
     if (typeof added === "number") return void response.writeHead(added).end()
-    const passed = [...url.searchParams].filter(([name]) => ["offset", "handle"].includes(name))
+    const passed = [...url.searchParams].filter(([name]) => ["offset", "handle", "schema_in_body"].includes(name))
     const query = new URLSearchParams([...passed, ...Object.entries({ secret: setting.secret, ...added })])
     try {
       const answer = await fetch(`${setting.url}/v1/shape?${query}`)

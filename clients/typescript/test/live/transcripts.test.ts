@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises"
 import WebSocket from "ws"
 import { createClient } from "../../src/index.js"
 import type { Message } from "../../src/protocol.js"
-import { App, fileOf, type Line, TOKEN, transcripts } from "../transcripts/player.js"
+import { App, fileOf, frameIn, type Line, TOKEN, transcripts } from "../transcripts/player.js"
 import { setting, source, token, until } from "./support.js"
 
 type Frame = NonNullable<Line["node"]>
@@ -118,7 +118,7 @@ async function record(name: string, former: Line[]) {
       queueMicrotask(() => this.on("message", look))
     }
     override send(text: string) {
-      queueMicrotask(() => lines.push({ client: JSON.parse(text) }))
+      queueMicrotask(() => lines.push({ client: frameIn(text) }))
       super.send(text)
     }
   }

@@ -24,6 +24,10 @@ export interface Line {
 /** It stands for a token of the user `ada`. */
 export const TOKEN = "TOKEN"
 
+/** Reads a client's frame, with a word in place of its random name. */
+export const frameIn = (text: string): ClientFrame =>
+  JSON.parse(text, (key, value) => (key === "client" ? "NAME" : value))
+
 export const fileOf = (name: string): URL => new URL(name, import.meta.url)
 
 export const transcripts: [string, Line[]][] = readdirSync(fileOf("."))

@@ -30,6 +30,8 @@ pub const NO_SUBSETS: &str =
 #[serde(tag = "type", rename_all = "lowercase")]
 pub enum ClientFrame {
     Open {
+        /// A secret name that the client gives all its channels. Each ends the one before.
+        client: Option<String>,
         /// The token of the shapes that have none of their own.
         token: Option<String>,
         /// The position of the client's last checkpoint.
@@ -119,7 +121,7 @@ impl ClientFrame {
 /// Why a channel ends.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Close {
-    /// It has no shapes, or its client has said goodbye.
+    /// It has no shapes, or its client has said goodbye or has opened another.
     Done(&'static str),
     /// The client should resume from its last checkpoint, on any node.
     Unavailable(&'static str),

@@ -8,6 +8,7 @@ mod first_page;
 pub mod frames;
 pub mod local;
 mod member;
+pub mod names;
 pub mod opening;
 pub mod post;
 mod session;

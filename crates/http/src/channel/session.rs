@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt};
 use hyper::StatusCode;
 use sv_model::Witness;
 use sv_serve::{Changes, Channel, ChannelShape, Checkpoint, Event, Received, ShapeId, Update};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::first_page::{FirstPage, MOST_OPENING, use_http};
@@ -54,6 +55,10 @@ pub struct Session {
     /// own, until one of its shapes has been authorised or it has been answered.
     pub stranger: Option<Arc<Caller>>,
     channel: Channel<Member>,
+    /// The client's name, if it has given one.
+    name: Option<Box<str>>,
+    /// It is told when another channel takes that name.
+    replaced: Arc<Notify>,
     /// Whether the last `open` has come. Nothing is sent before that, since a checkpoint might lack a member.
     is_open: bool,
     refetches_windows: bool,
@@ -88,6 +93,8 @@ impl Session {
             caller,
             stranger,
             channel,
+            name: None,
+            replaced: Arc::default(),
             is_open,
             refetches_windows: false,
             token,
@@ -148,6 +155,7 @@ impl Session {
         match (frame, self.is_open) {
             (
                 ClientFrame::Open {
+                    client,
                     token,
                     cursor,
                     cursor_handle,
@@ -158,6 +166,10 @@ impl Session {
                 },
                 false,
             ) => {
+                if let Some(name) = client.filter(|_| self.name.is_none()) {
+                    self.admission.client_names.take(&name, &self.replaced)?;
+                    self.name = Some(name.into());
+                }
                 self.refetches_windows = refetch_windows;
                 self.last_checkpoint = LastCheckpoint::parse(cursor.as_deref(), cursor_handle.as_deref());
                 (self.token, self.is_open) = (token.map(Box::from), !more);
@@ -342,8 +354,10 @@ impl Session {
         mut incoming: Option<impl Stream<Item = Result<Incoming, Close>> + Send + Unpin + 'a>,
     ) -> BoxStream<'a, Vec<NodeFrame>> {
         let (heartbeat, mut draining) = (self.heartbeat, self.caller.drain.subscribe());
+        let replaced = self.replaced.clone();
         Box::pin(stream! {
             let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
+            let mut replaced = pin!(replaced.notified());
             // Resetting the timer for every write would be costly. It is left to fire early, and is then set again.
             let (mut timer, mut sent) = (pin!(sleep_until(Instant::now())), Instant::now());
             let mut owes_heartbeat = false;
@@ -365,6 +379,7 @@ impl Session {
                 let wake = tokio::select! {
                     biased;
                     () = &mut drained => break Close::Unavailable("this node is shutting down, or is behind the others"),
+                    () = &mut replaced => break Close::Done("the client has opened another channel"),
                     () = &mut timer, if !owes_heartbeat => Wake::Timer,
                     Some(received) = next_incoming => Wake::Client(received),
                     update = self.channel.next(), if self.is_open => Wake::Channel(update.map_err(Close::from)),
@@ -430,6 +445,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.name.iter().for_each(|name| self.admission.client_names.give_up(name, &self.replaced));
         metrics::gauge!("sharedview_channels").decrement(1);
     }
 }

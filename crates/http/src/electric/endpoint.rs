@@ -61,7 +61,7 @@ impl ShapeRequest {
         drain: &Drain,
     ) -> Result<Box<ShapeRequest>, Problem> {
         let ticket_for = parameters.ticket_for.as_deref().filter(|_| grant.is_none());
-        let ticket = ticket_for.map(|user| gate.issue_ticket(user, uri)).transpose()?.map(response::value);
+        let mut ticket = ticket_for.map(|user| gate.issue_ticket(user, uri)).transpose()?;
         let body = match *method {
             Method::POST => Box::pin(read_body(body, gate.config.request_timeout)).await?,
             _ => Bytes::new(),
@@ -91,7 +91,10 @@ impl ShapeRequest {
         }
         if method == Method::HEAD || subset.is_some() {
             continuation.mode = Mode::CatchUp;
+        } else if continuation.mode == Mode::CatchUp {
+            preferences.take_long_ticket(&mut ticket);
         }
+        let ticket = ticket.map(response::value);
         // A browser's cache would give a response to any site's page, without asking the node about that site.
         preferences.public = holder.is_none() && method != Method::POST && !gate.config.local_sites_only;
         Ok(Box::new(ShapeRequest { shape, continuation, subset, preferences, grant, ticket }))

@@ -32,6 +32,8 @@ pub const TICKET: HeaderName = HeaderName::from_static("sharedview-ticket");
 const MAX_TAGS_BYTES: usize = 4096;
 /// With the other headers, this fits the 4 KiB that nginx allows by default.
 const MAX_SHORT_SCHEMA_BYTES: usize = 2048;
+/// So does this, beside such a schema.
+const MAX_SHORT_TICKET_BYTES: usize = 1024;
 
 /// The request headers that affect the form of the response. They are copied, since a borrowed header would
 /// keep the connection's read buffer alive for the whole of a long poll.
@@ -42,6 +44,8 @@ pub struct Preferences {
     pub public: bool,
     /// Whether a long schema may leave its header for the body. It comes from the URL.
     pub schema_in_body: bool,
+    /// A long ticket that has left its header for the same reason.
+    ticket_in_body: Option<String>,
 }
 
 impl Preferences {
@@ -60,7 +64,15 @@ impl Preferences {
                 .map(str::to_owned),
             public: false,
             schema_in_body: false,
+            ticket_in_body: None,
         }
+    }
+
+    /// Takes the ticket of a request for a page, if it is to go in the body.
+    pub fn take_long_ticket(&mut self, ticket: &mut Option<String>) {
+        self.ticket_in_body = ticket.take_if(|it| self.schema_in_body && it.len() > MAX_SHORT_TICKET_BYTES);
+        // A 304 would leave the client with an earlier body's ticket.
+        self.if_none_match.take_if(|_| self.ticket_in_body.is_some());
     }
 }
 
@@ -103,8 +115,10 @@ impl Reply {
         if continuation.mode == Mode::CatchUp {
             let tag = self.tag(continuation);
             let schema = schema(&self.plan, continuation.offset == Offset::Start);
-            if preferences.schema_in_body && schema.len() > MAX_SHORT_SCHEMA_BYTES {
-                self.body = self.body.between(format!(r#"{{"schema":{schema},"body":"#).into(), "}".into());
+            let ticket = preferences.ticket_in_body.as_ref().map(|it| format!(r#""ticket":"{it}","#));
+            if ticket.is_some() || preferences.schema_in_body && schema.len() > MAX_SHORT_SCHEMA_BYTES {
+                let start = format!(r#"{{{}"schema":{schema},"body":"#, ticket.unwrap_or_default());
+                self.body = self.body.between(start.into(), "}".into());
             } else {
                 headers.insert(SCHEMA, value(schema));
             }

@@ -31,6 +31,22 @@ async fn a_long_schema_goes_in_the_body_only_for_a_client_that_asks() {
 }
 
 #[tokio::test]
+async fn a_long_ticket_goes_in_the_body_only_for_a_client_that_asks() {
+    let world = World::new(TASKS, &["--secret", "sixteen-bytes-long", "--ticket-lifetime", "5m"]).await;
+    for (bytes, asks, is_in_body) in [(12_000, true, true), (12_000, false, false), (10, true, false)] {
+        for offset in ["-1", "now"] {
+            let shape = format!("table=tasks&offset={offset}&where=title=$1&params[1]={}", "x".repeat(bytes));
+            let url = format!("{shape}&secret=sixteen-bytes-long&ticket_for=ada&schema_in_body={asks}");
+            let page = world.shape(&url).await;
+            let body: Value = serde_json::from_str(page.text()).unwrap();
+            let has_ticket = body["ticket"].as_str().is_some_and(|ticket| ticket.starts_with("300000."));
+            assert_eq!((has_ticket, body["body"].is_array()), (is_in_body, is_in_body));
+            assert_eq!(page.headers.contains_key("sharedview-ticket"), !is_in_body);
+        }
+    }
+}
+
+#[tokio::test]
 async fn no_ticket_is_too_long_for_a_frame() {
     let world = World::new(TASKS, &["--secret", "sixteen-bytes-long", "--ticket-lifetime", "5m"]).await;
     for (kib, status) in [(52, 200), (55, 400)] {

@@ -7,7 +7,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use tokio_tungstenite::tungstenite::Message;
 
-use super::{KEY, MINE, SECRET, bearer, signed, status, user, world};
+use super::{KEY, MINE, SECRET, bearer, signed, status, user, world, world_with};
 use crate::World;
 use crate::channel::{Channel, Transport, entry, upgrade};
 use crate::client::PATIENCE;
@@ -107,6 +107,62 @@ async fn each_shape_counts_as_a_request_until_it_leaves() {
     channel.send(json!({ "type": "remove", "id": 0 })).await;
     let has_room = async { while status(&user(&world, json!({}))).await != 200 {} };
     timeout(PATIENCE, has_room).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_clients_next_channel_frees_the_requests_of_its_former_one() {
+    let world = world(&["--jwt-secret", KEY]).await;
+    let page = user(&world, json!({})).get(&format!("{MINE}&offset=-1")).await;
+    let open = async |transport, name: &str| {
+        let shapes = [0, 1, 2].map(|id| entry(id, MINE, &page));
+        let open = json!({ "type": "open", "client": name, "token": token(json!({})), "shapes": shapes });
+        let mut channel = Channel::open(&world.client, transport, &[open]).await;
+        while channel.members.len() + channel.ended.len() < 3 {
+            channel.step().await;
+        }
+        channel
+    };
+    let mut former = open(Transport::WebSocket, "phone").await;
+    for transport in [Transport::Post, Transport::WebSocket, Transport::WebSocket] {
+        let next = open(transport, "phone").await;
+        assert_eq!(next.members.len(), 3, "{:?}", next.ended);
+        assert_eq!(former.close_code().await, 1000);
+        former = next;
+    }
+    assert_eq!(open(Transport::WebSocket, "laptop").await.ended[&0]["status"], 429);
+    add_task(&world, 3, 1).await;
+    assert_eq!(former.changes().await.rows().len(), 3);
+    let long = json!({ "type": "open", "client": "x".repeat(65) });
+    assert_eq!(Channel::open(&world.client, Transport::WebSocket, &[long]).await.close_code().await, 1002);
+}
+
+#[tokio::test]
+async fn a_spent_budget_stops_only_a_resume_that_needs_rows_to_be_read() {
+    let shapes = "limits = { source_bytes_per_user = '10KB' }
+        shapes.topic = { table = 'posts', where = 'topic = $1', params = [{ request = 'topic' }] }";
+    let posts =
+        "CREATE TABLE posts (id int PRIMARY KEY, topic int, body text); CREATE INDEX ON posts (topic);
+        INSERT INTO posts VALUES (1, 1, ''), (2, 2, ''), (3, 3, repeat('x', 300000))";
+    let (world, _file) = world_with(shapes, posts, &["--jwt-secret", KEY]).await;
+    let (me, url) = (user(&world, json!({})), |topic| format!("/v1/shapes/topic?topic={topic}"));
+    // The node knows as little of this user's queries as when their last request was over a minute ago.
+    let mut entries = Vec::new();
+    for topic in [1, 2] {
+        entries.push(entry(topic, &url(topic), &me.get(&format!("{}&offset=now", url(topic))).await));
+    }
+    let _following = channel_of(&world, &token(json!({ "sub": "2" })), &[&url(1)]).await;
+    assert_eq!(me.get(&format!("{}&offset=-1", url(3))).await.status, 200);
+    let is_spent = async { while me.get(&format!("{}&offset=-1", url(4))).await.status != 429 {} };
+    timeout(PATIENCE, is_spent).await.unwrap();
+
+    let open = json!({ "type": "open", "token": token(json!({})), "shapes": entries });
+    let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open]).await;
+    while channel.members.len() + channel.ended.len() < 2 {
+        channel.step().await;
+    }
+    assert_eq!((Vec::from_iter(&channel.members), &channel.ended[&2]["status"]), (vec![&1], &json!(429)));
+    world.sql("UPDATE posts SET body = 'new' WHERE id = 1").await;
+    assert_eq!(channel.changes().await.rows(), [(1, vec![1])]);
 }
 
 #[tokio::test]
