@@ -12,16 +12,14 @@ A tab copied its leader whatever their claims were.
 
 ## Fix
 
-The leader's reports carry its claims. A tab copies nothing while they differ from its own in a claim that [writes](../../clients/typescript/src/writes/author.ts) take for an organization. After 4 s, in which the leader would have noticed a common switch, it starts a group of its own.
+The leader's reports carry its claims, and a tab copies nothing while they differ from its own. After 4 s, in which the leader would have noticed a common switch, it starts a group of its own.
+
+A shape may filter by any claim, so all count, but for two kinds: those that say when or where a token was made, and those that differ in three answers of `token` in a row. The first fix compared only names that look like an organization's, and missed `clinic` and `role`.
 
 ## Cost and limits
 
-Such a tab waits 4 s for its rows, and a reload does not find them in the store. Comparing every claim would stop all sharing for the tokens that `user` is meant for, so a claim with an unusual name is still missed. `known-issues.test.ts` shows that.
+Such a tab waits 4 s for its rows, has its own connection, and does not find its rows in the store after a reload. That now also befalls a tab whose cached token has an older role, or a claim of an unusual name that changes at each renewal. Rows are still shared across a claim that is named like a time or an address, such as `valid_at`.
 
 ## Tests
 
-They are in `clients/typescript/test`. `tabs.test.ts`: "tabs with one `user` share rows only within an organization" and "tabs that switch organization together go on sharing".
-
-## Why the rest stays open
-
-Tabs with `trace: 1` and `trace: 2` must share, and tabs with `clinic: 1` and `clinic: 2` must not. Only the file of shapes tells those apart, so no rule in the client can meet both tests. A follower could have the engine confirm each query for its own token before it copies. That was not built: it costs each such tab a request for each query, and no rows offline. An app avoids the bug by putting the organization in `user`, as the manual asks.
+They are in `clients/typescript/test/tabs.test.ts`: "tabs with one `user` share no rows across …", "tabs that switch organization together go on sharing" and "tabs with one `user` share rows only within an organization". The last required tabs with a fixed `trace: 1` and `trace: 2` to share, which no client can tell from `clinic: 1` and `clinic: 2`. Its `trace` now differs in each token, and its tabs also differ in their session.

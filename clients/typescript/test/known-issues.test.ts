@@ -1,23 +1,9 @@
 // Open bugs of the client. Each test states the right behaviour, and is expected to fail.
 
 import assert from "node:assert/strict"
-import { Browser, scriptWith } from "./model/browser.js"
 import { ENGINE } from "./model/engine.js"
 import { knownStory } from "./model/story.js"
 import { tokenOf } from "./model/world.js"
-
-const SCRIPT = await scriptWith()
-
-knownStory("tabs with one `user` share rows across a claim with an unusual name", /never seen/, async (world) => {
-  const browser = new Browser(world, SCRIPT)
-  const open = (clinic: number) =>
-    browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", { clinic }) })
-  open(1)
-  await browser.agrees()
-  const other = open(2)
-  await browser.agrees(10_000)
-  assert(other.isConnected, "a tab is live with a token that the engine has never seen")
-})
 
 knownStory("a query that keeps being refused for a passing reason loses its rows", /withdrawn/, async (world) => {
   const [query] = [world.open("mine"), world.open("others")]

@@ -200,10 +200,40 @@ tabStory("a follower that was frozen for long catches up, and deposes nobody", a
   assert(leader.isConnected)
 })
 
+tabStory("each takeover from a frozen tab is as quick as the first", async (browser, ...tabs) => {
+  for (let round = 0; round < 8; round++) {
+    const [leader, follower] = round % 2 ? [tabs[1], tabs[0]] : tabs
+    leader!.isFrozen = true
+    await browser.world.run(1500)
+    assert(follower!.isConnected, `takeover ${round} is late`)
+    leader!.wake()
+    await browser.world.run(2000)
+  }
+  await browser.agrees()
+})
+
+tabStory("tabs that are busy for seconds whenever they begin to lead are given that long", async (browser, ...tabs) => {
+  const holder = () => browser.locks.find(({ name, isHeld }) => isHeld && /^sharedview \d+ .*rows/.test(name))?.tab
+  const busy = new Map<Tab, number>()
+  let [changes, last] = [0, undefined as Tab | undefined]
+  for (let time = 0; time < 25_000; time += 50, await browser.world.run(50)) {
+    const tab = holder()
+    if (tab && tab !== last) {
+      ;[last, tab.isFrozen] = [tab, true]
+      busy.set(tab, time + 1800)
+      changes++
+    }
+    for (const it of tabs) if (busy.get(it) === time) it.wake()
+  }
+  assert(changes <= 5, `the leader changed ${changes} times`)
+  await browser.agrees()
+})
+
 tabStory("tabs that are offline do not keep deposing each other", async (browser, leader, follower) => {
   const { clock, engine } = browser.world
-  const holder = () => browser.locks.find(({ name, isHeld }) => isHeld && /^sharedview 1 .*rows/.test(name))?.tab
+  const holder = () => browser.locks.find(({ name, isHeld }) => isHeld && /^sharedview \d+ .*rows/.test(name))?.tab
   let [changes, last] = [0, holder()]
+  assert.equal(last, leader)
   for (let time = 0; time < 120_000; time += 200) {
     for (const link of [...engine.links]) link.cut()
     await clock.pass(200)
@@ -420,15 +450,33 @@ tabStory("a tab that stayed signed in saves again when its user signs in in anot
 
 tabStory("tabs with one `user` share rows only within an organization", async (browser, ...tabs) => {
   for (const tab of tabs) tab.crash()
+  let trace = 0
   const open = (claims: object) =>
-    browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", claims) })
-  open({ org_id: 1, trace: 1 })
+    browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", { ...claims, trace: trace++ }) })
+  open({ org_id: 1, sid: 1, issuedAt: 1 })
   await browser.agrees()
-  const [same, other] = [open({ org_id: 1, trace: 2 }), open({ org_id: 2 })]
+  const [same, other] = [open({ org_id: 1, sid: 2, issuedAt: 2 }), open({ org_id: 2 })]
   other.client.onDelta(() => assert(other.isConnected, "it has copied another organization's rows"))
   await browser.agrees(7000)
   assert.deepEqual([same.isConnected, other.isConnected], [false, true])
 })
+
+for (const claims of [
+  [{ clinic: 1 }, { clinic: 2 }],
+  [{ role: "admin" }, { role: "guest" }],
+  [{ clinics: [1, 2] }, { clinics: [1] }],
+  [{ app: { locale: "en" } }, {}],
+]) {
+  tabStory(`tabs with one \`user\` share no rows across ${JSON.stringify(claims)}`, async (browser, ...tabs) => {
+    for (const tab of tabs) tab.crash()
+    for (const own of claims) {
+      const tab = browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", own) })
+      tab.client.onDelta(() => assert(tab.isConnected, "it has copied rows that its own token may not have"))
+      await browser.agrees(7000)
+      assert(tab.isConnected, "it is live with a token that the engine has never seen")
+    }
+  })
+}
 
 tabStory("tabs that switch organization together go on sharing", async (browser, ...tabs) => {
   for (const tab of tabs) tab.crash()

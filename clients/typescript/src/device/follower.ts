@@ -12,6 +12,8 @@ import type { Session } from "./session.js"
 const TICK = 250
 /** How many ticks a leader may be silent, and how many it may be of no use. */
 const [SILENT_TICKS, USELESS_TICKS] = [4, 8]
+/** A leader that still answers after so many ticks has done the work of taking over. */
+const SETTLING_TICKS = 4
 const REPORTS_PER_REQUEST = 100
 
 export interface FollowerEvents {
@@ -39,6 +41,8 @@ export class Follower {
   #savers: { saves: number; settle(outcome?: Promise<void>): void }[] = []
   #timer?: Timer
   #silence = 0
+  /** The ticks since this tab met the leader. */
+  #age = 0
   /** For how many ticks this tab might have done better than the leader. */
   #uselessness?: number
   /** Whether this tab has led since the leader was last well. If so, it would do no better. */
@@ -52,7 +56,7 @@ export class Follower {
 
   start() {
     clearTimeout(this.#timer)
-    ;[this.#silence, this.#uselessness] = [0, undefined]
+    ;[this.#silence, this.#age, this.#uselessness] = [0, 0, undefined]
     this.#timer = setTimeout(() => this.#tick(), TICK * (1 + Math.random()))
     this.#send()
   }
@@ -70,7 +74,7 @@ export class Follower {
 
   /** The leader is alive, though it has nothing to report yet. */
   heard() {
-    this.#silence = 0
+    this.#silence = this.#age = 0
   }
 
   /** `saved` takes the leader's place for those who wait. */
@@ -146,8 +150,11 @@ export class Follower {
     this.#timer = setTimeout(() => this.#tick(), TICK)
     const leniency = this.events.leniency()
     if (this.#uselessness !== undefined) this.#uselessness++
-    if (++this.#silence > SILENT_TICKS * leniency || (this.#uselessness ?? 0) > USELESS_TICKS * leniency) {
-      ;[this.#silence, this.#uselessness] = [0, undefined]
+    // Taking over can keep a tab busy, and would keep the next as busy. A leader that falls silent later has frozen.
+    const isSettled = this.#age++ - this.#silence >= SETTLING_TICKS
+    const isSilent = ++this.#silence > SILENT_TICKS * (isSettled ? 1 : leniency)
+    if (isSilent || (this.#uselessness ?? 0) > USELESS_TICKS * leniency) {
+      ;[this.#silence, this.#age, this.#uselessness] = [0, 0, undefined]
       this.events.takeOver()
     } else if (this.#silence > 1) this.#send()
   }

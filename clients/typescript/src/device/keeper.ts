@@ -6,7 +6,7 @@ import type { QueryKey } from "../delta.js"
 import { claimsOf, hasSubject, rightsOf } from "../identity.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
-import { type Author, authorOf, differences, names } from "../writes/author.js"
+import { type Author, authorOf, differences, isLasting, isRestless, names } from "../writes/author.js"
 import type { Attachment, ClientParts, DeviceStore, Publication } from "./attachment.js"
 import type { Announcement } from "./messages.js"
 import { type Records, withTimeLimits } from "./records.js"
@@ -16,7 +16,7 @@ import { type Device, ROWS, Session, sweep } from "./session.js"
 const SETTLING_TIME = 5000
 /** A token that comes later than this after the app's `user` has answered may be that of somebody who has signed in since. */
 const PROMPT_TIME = 5000
-/** How long two tabs may differ in their organization. One of them may only have yet to notice a switch. */
+/** How long two tabs may differ in their claims. One of them may only have yet to notice a switch. */
 const AGREEING_TIME = 4000
 
 /** Whom the tokens under one identity name. */
@@ -29,6 +29,8 @@ interface Binding {
   user?: string
   /** What the last token said, if the identity lacks that. */
   author?: Author
+  /** Answers of the app's `token` in a row. A claim that differs in each says nothing about rows. */
+  samples?: Author[]
 }
 
 export interface DeviceStoreOptions {
@@ -57,7 +59,7 @@ class Keeper implements Attachment {
   /** While there is no session since the claims have changed, whether the new ones have lasted. */
   #newClaims?: "settling" | "settled"
   readonly #announcements?: ReturnType<NonNullable<Device["tabs"]>["listen"]>
-  /** Since when the leader has been in another organization. */
+  /** Since when the leader has had other claims. */
   #differsSince?: number
   #waiting: (() => void)[] = []
   #timer?: Timer
@@ -176,7 +178,7 @@ class Keeper implements Attachment {
     const [{ ownership, token }, binding, session] = [this.client, this.#binding!, this.#session]
     if (!session) return
     const { account } = ownership
-    if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text), user: account }
+    if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text, isLasting), user: account }
     if (user && binding.user === undefined) {
       const isLate = token.misses > binding.misses || Date.now() - binding.since > PROMPT_TIME
       const named = /^user (.*)/s.exec(account ?? "")?.[1]
@@ -197,16 +199,19 @@ class Keeper implements Attachment {
     else if (user) this.#binding!.user ??= user
   }
 
-  /** A `user` that leaves out the organization would have one tab show another's rows, so the tab starts a group of its own. */
+  /** A shape may filter by any claim that `user` leaves out, so a tab whose claims differ starts a group of its own. */
   #admitLeader(leader: Author = {}): boolean {
-    const [{ token, dispatch }, { author = {} }] = [this.client, this.#binding!]
-    const own = differences(leader, author, () => undefined).map((path) => [path, author.claims![path]])
+    const [{ token, dispatch }, { author = {}, samples }] = [this.client, this.#binding!]
+    // If a token is no JWT, `user` alone says whose it is.
+    const isOpaque = author.user !== undefined && !claimsOf(token.text)
+    const counts = (path: string) => !isOpaque && isLasting(path) && !(samples && isRestless(path, samples))
+    const own = differences(leader, author, counts).map((path) => [path, author.claims![path]])
     if (own.length === 0) {
       this.#differsSince = undefined
       return true
     }
     // The client reports a token that fails.
-    if (this.#differsSince === undefined) token.update().catch(() => {})
+    if (this.#differsSince === undefined) this.#sampleTokens(this.#binding!).catch(() => {})
     this.#differsSince ??= Date.now()
     if (Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) dispatch({ type: "copy" })
     else {
@@ -214,6 +219,13 @@ class Keeper implements Attachment {
       if (this.#session) this.#session.user = this.#user
     }
     return false
+  }
+
+  async #sampleTokens(binding: Binding) {
+    const samples: Author[] = []
+    while (samples.length < 3 && !this.#isClosed)
+      samples.push(await this.client.token.update().then(() => binding.author!))
+    binding.samples = samples
   }
 
   /** Tokens that name two users under one `user` show that it is wrong, so the client goes on under a name of its own. */

@@ -25,7 +25,7 @@ export interface Device {
   }
 }
 
-/** Keeps apart the tabs of one `user` whose tokens name different organizations. */
+/** Keeps apart the tabs of one `user` whose tokens have different claims, as for two organizations. */
 export interface Organization {
   author(): Author | undefined
   /** Whether the tab may copy the rows of a leader with this token. If it may not for long, its session ends. */

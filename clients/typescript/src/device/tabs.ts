@@ -10,7 +10,7 @@ import { Leader } from "./leader.js"
 import { type Notice, PROTOCOL } from "./messages.js"
 import type { Device, Session } from "./session.js"
 
-/** In milliseconds. Each time that a live leader is deposed within this, the next is given twice as long. */
+/** In milliseconds. Each time that a live leader is deposed within this, the next is given twice as long to settle. */
 const TURMOIL_TIME = 30_000
 
 /** The tabs that use the store of this name. */

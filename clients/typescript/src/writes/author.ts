@@ -25,11 +25,13 @@ export interface Author {
 export type Verdicts = (path: string) => boolean | undefined
 
 const endsIn = (words: string) => new RegExp(`[/_:.-](${words})$`)
-/** What a user may do, and how and when they signed in. */
-const SESSION = endsIn(
+/** What a user may do, and how they signed in. */
+const RIGHTS = endsIn(
   "roles?|rol|permissions?|perms?|per|scopes?|scp|admin|entitlements|features|fea|fpm|flags|plan|pla|tier|" +
-    "amr|acr|aal|mfa|verified|at|time|timestamp|expires|nonce|ver|version|ip|ipaddr|(session|token|request|trace|event)_id",
+    "amr|acr|aal|mfa|verified|ver|version",
 )
+/** When and where a token was made. */
+const ISSUING = endsIn("at|time|timestamp|expires|nonce|ip|ipaddr|(session|token|request|trace|event)_id")
 const RENEWED = /^\/(exp|iat|nbf|jti)$/
 const PROFILE =
   /^(\/user_metadata)?\/((given_|family_|middle_|first_|last_|full_|display_|nick|(preferred_)?user)?name|email|phone(_number)?|picture|avatar(_url)?|locale|zoneinfo)$/
@@ -38,8 +40,14 @@ const PLACE =
 
 const inWords = (path: string) => path.replace(/([a-z])([A-Z])/g, "$1_$2").toLowerCase()
 
-const isIncidental = (path: string) =>
-  isVolatile(path.slice(1)) || [SESSION, PROFILE].some((it) => it.test(inWords(path)))
+/** Whether a claim is about its user, so that a shape may filter by it, and not about one token or session. */
+export const isLasting = (path: string): boolean => !isVolatile(path.slice(1)) && !ISSUING.test(inWords(path))
+
+const isIncidental = (path: string) => !isLasting(path) || [RIGHTS, PROFILE].some((it) => it.test(inWords(path)))
+
+/** Whether a claim has another value in each of these tokens. */
+export const isRestless = (path: string, samples: Author[]): boolean =>
+  new Set(samples.map(({ claims }) => `${claims?.[path]}`)).size === samples.length
 
 /** A token that cannot be read may be anybody's, so its checksum stands for its claims. */
 export const authorOf = (token: string | undefined, verdicts?: Verdicts): Author =>
