@@ -1,4 +1,4 @@
-# A write that a failover undoes is overtaken in another organization (open)
+# A write that a failover undid was overtaken in another organization
 
 A second model's reading of the client's writes found this, in seed 1009 of `delivery.test.ts`. It has been shown only in our model of a browser, and has no script.
 
@@ -8,12 +8,18 @@ The rows showed a write whose commit still waited for a synchronous standby, so 
 
 ## Cause
 
-`mayBePassed` in `clients/typescript/src/writes/pending.ts` lets later writes pass one that the rows show, if the present token cannot carry it.
+`mayBePassed` in `clients/typescript/src/writes/pending.ts` let later writes pass one that the rows showed, if the present token could not carry it. Otherwise one lost answer would have held all of a user's writes until they went back to the former organization.
 
-## Why it is open
+## Fix
 
-No fix was tried. Without that rule, one lost answer would hold all of a user's writes until they went back to the former organization, which is far likelier than this. Sending a refusal to get the answer would lose the undone write.
+No write is passed until the API has acknowledged it. If the token cannot carry it, the client sends an *inquiry*: the write's number with no arguments, and with `after` set to that same number. By the API's documented steps, that is either a repeat, whose answer waits for any synchronous standby, or too early, which changes nothing. So it needs no new API. If the write was undone, it holds up the later ones until its organization returns.
 
-## Test
+Sending a plain refusal to get the answer would have lost the undone write.
 
-In `clients/typescript/test/outbox.test.ts`: "a write that a failover undoes is passed in another organization", which is expected to fail.
+## Cost
+
+One request for each such write. It now also leaves the store, where it used to stay until its organization returned.
+
+## Tests
+
+In `clients/typescript/test/outbox.test.ts`: "a write that a failover undoes is not passed in another organization after a reload", and "a write whose answer was lost holds up none in another organization, and leaves the store".

@@ -140,7 +140,7 @@ const MUTANTS: Record<string, [RegExp, Patch]> = {
     /overtook/,
     ["outbox.ts", "await stored.read(owners)", "await (this.once ??= stored.read(owners).catch(() => {}))"],
   ],
-  "any token carries a write": [/another user/, ["pending.ts", "present.isForeign(entry.author) ||", ""]],
+  "any token carries a write": [/another user/, ["pending.ts", "present.isForeign(entry) ||", ""]],
   "claims are not compared": [/another organization/, ["present.ts", "claims.length > 0", "false"]],
   "a cancellation is not saved": [/was cancelled/, ["outbox.ts", "if (entry.time < Infinity)", "if (false)"]],
 }

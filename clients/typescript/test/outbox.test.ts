@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs"
 import { test } from "node:test"
 import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
+import type { ModelRow } from "./model/database.js"
 import { type Delivery, deliver, direct, offline, type Page, type Session, tokenFor } from "./model/delivery.js"
 import { ENGINE } from "./model/engine.js"
 import { throughGateway, type World } from "./model/world.js"
@@ -162,6 +163,19 @@ story(
     assert.match(`${next.pending} ${next.writes.error}`, /^1 .*another user/)
   },
 )
+
+story("with `author`, a stale `user` misfiles no write on a device that remembers nothing", async (api) => {
+  const open = (cookie: Session) =>
+    api.open(ADA, { user: () => 7, token: () => tokenFor(cookie) }, { author: () => "ada" })
+  const stale = open(BEN)
+  stale.write()
+  await goOnline(api, [])
+  stale.crash()
+  // The first page finds that its `user` had another `sub`, and the next begins afresh.
+  for (let loads = 0; loads < 2; loads++, await api.browser.world.run(15_000)) open(ADA)
+  await goOnline(api, [1])
+  api.judge()
+})
 
 story("a write is not given to the user of rows that another tab has fetched with a late token", async (api, world) => {
   let cookie: Session | undefined
@@ -535,6 +549,49 @@ for (const isReloaded of [false, true]) {
   )
 }
 
+for (const isReloaded of [false, true]) {
+  story(
+    `a write that a failover undoes is not passed in another organization${isReloaded ? " after a reload" : ""}`,
+    async (api, world) => {
+      const [acme, page] = [{ ...ADA, company: "acme" }, api.open(ADA)]
+      page.tab.client.query("mine")
+      await world.run()
+      api.cutOffStandby()
+      await Promise.all([page.write().confirmed, world.run()])
+      if (isReloaded) page.crash()
+      else page.become(acme)
+      const next = isReloaded ? api.open(acme) : page
+      next.tab.client.query("mine")
+      api.route = (apply) => {
+        api.promoteStandby()
+        return apply()
+      }
+      await world.run(100)
+      next.write()
+      await world.run(30_000)
+      await goOnline(api, [])
+      assert.match(`${next.pending} ${next.writes.error}`, /^1,2 .*organization/)
+      next.become(ADA)
+      await goOnline(api, [1])
+      next.become(acme)
+      await goOnline(api, [1, 2])
+      api.judge()
+    },
+  )
+}
+
+story("a write whose answer was lost holds up none in another organization, and leaves the store", async (api) => {
+  const page = api.open(ADA)
+  api.route = (apply) => apply().then(offline)
+  await Promise.all([page.write().confirmed, api.browser.world.run()])
+  page.crash()
+  const next = api.open({ ...ADA, company: "acme" })
+  next.write()
+  await goOnline(api, [1, 2])
+  assert.deepEqual([api.stored, next.told], [[], []])
+  api.judge()
+})
+
 story("a 403 with no `refusal` refuses a write only if it lasts", async (api, world) => {
   const page = api.open(ADA)
   for (const time of [5000, 15_000]) {
@@ -669,22 +726,38 @@ story("a write of format 1 is not sent to another server, and waits for its own"
   await goOnline(api, [1, 7])
 })
 
-story("a write of format 1 whose token was no JWT goes only with a user who has its writer", async (api, world) => {
-  const record = saveInFormat1(api, `${ENGINE} {"exp":0,"iat":0,"nbf":0,"jti":0}`, 2, "[null,null]")
+/** Whom that build took every token for that was no JWT. */
+const OPAQUE = `${ENGINE} {"exp":0,"iat":0,"nbf":0,"jti":0}`
+
+function openThroughGateway(api: Delivery, sub: string, told: unknown[] = []) {
+  const onError = (error: unknown) => told.push(error)
+  const { script, client } = api.browser.open(sub, [], { ...throughGateway(api.browser.world, sub), onError })
+  return script.createWrites(client, { send: (write) => api.apply(write, tokenFor({ sub })), guesses: { mark() {} } })
+}
+
+story("a write of format 1 whose token was no JWT goes only with a user who has its writer", async (api) => {
+  const record = saveInFormat1(api, OPAQUE, 2, "[null,null]")
   record.set("head", record.get("head")!.replace('"number":1', '"number":2'))
   await api.apply({ writer: "w", number: 1, after: 0, name: "mark", args: { mark: 1 } }, tokenFor(ADA))
   const told: unknown[] = []
-  function open(sub: string) {
-    const onError = (error: unknown) => told.push(error)
-    const { script, client } = api.browser.open(sub, [], { ...throughGateway(world, sub), onError })
-    return script.createWrites(client, { send: (write) => api.apply(write, tokenFor({ sub })), guesses: { mark() {} } })
-  }
-  const his = open("ben")
+  const his = openThroughGateway(api, "ben", told)
   await goOnline(api, [1])
   assert.match(`${his.pending}${told}`, /^Error: the device has pending writes/)
-  open("ada")
+  openThroughGateway(api, "ada")
   await goOnline(api, [1, 2])
   assert.equal(api.applied[1]!.sub, "ada")
+})
+
+story("if nobody has that writer, it is named, and a row for it releases the write", async (api, world) => {
+  saveInFormat1(api, OPAQUE, 1, "[null,null]")
+  const told: unknown[] = []
+  openThroughGateway(api, "ada", told)
+  await goOnline(api, [])
+  const [, writer = "none"] = /Their writers: (\S+)$/.exec(`${told}`) ?? []
+  world.database.commit(({ writers }) => {
+    writers.rows.set(`ada ${writer}`, { id: "1", owner: "ada", writer, number: "0", refusals: "{}" } as ModelRow)
+  })
+  await goOnline(api, [1])
 })
 
 story("a tab of the build of format 1 is told to wait for each write of format 2", async (api) => {
@@ -722,20 +795,9 @@ openStory("a wrong digit in a write of format 1 goes unseen", /other values/, as
   assert.deepEqual(api.marks, [], "it was applied with other values")
 })
 
-openStory("a write that a failover undoes is passed in another organization", /overtook/, async (api, world) => {
-  const page = api.open(ADA)
-  await world.run()
-  api.cutOffStandby()
-  await Promise.all([page.write().confirmed, world.run()])
-  page.crash()
-  api.route = (apply) => {
-    api.promoteStandby()
-    return apply()
-  }
-  api.open({ ...ADA, company: "acme" }).write()
+openStory("a write of format 1 waits for good if nothing shows whose it is", /never delivered/, async (api, world) => {
+  saveInFormat1(api, OPAQUE, 1, "[null,null]")
+  openThroughGateway(api, "ada")
   await world.run(15_000)
-  for (const it of api.pages) it.crash()
-  api.open(ADA).tab.client.query("mine")
-  await world.run(30_000)
-  api.judge()
+  assert.deepEqual(api.marks, [1], "it is never delivered")
 })

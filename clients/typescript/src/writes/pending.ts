@@ -116,7 +116,7 @@ export class PendingWrites implements Writes, Overlay {
       },
       terms: (entry) => this.#terms(entry),
       isLive: () => this.#writers.areLive,
-      numberOf: (writer) => Number(this.#writers.rows().get(writer)?.number ?? 0),
+      numberOf: (writer) => this.#writers.numberOf(writer),
       send,
       attempted: (error) =>
         this.#change(() => {
@@ -364,24 +364,22 @@ export class PendingWrites implements Writes, Overlay {
     if (!isSame(entries, this.#entries)) this.#entries = entries
     if (!isSame(guessed, this.#guessed)) this.#guessAgain()
     this.#guessed = guessed
-    this.#hasForeign = entries.some(({ author }) => present.isForeign(author))
+    this.#hasForeign = entries.some((entry) => present.isForeign(entry))
     if (this.#hasForeign) this.#reportOnce(this.#foreign, this.#foreign)
-    // A write that cannot be sent holds up the same user's later ones, unless it has been applied or never will be.
+    // A write that cannot be sent holds up the same user's later ones, unless it never will be applied.
     const mayBePassed = (entry: Entry) =>
-      present.isForeign(entry.author) ||
-      (outbox.isCancelled(entry)
-        ? present.hold(entry)?.isAuthors === false
-        : included.has(entry) && present.hold(entry))
+      present.isForeign(entry) || (outbox.isCancelled(entry) && present.hold(entry)?.isAuthors === false)
     // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
     this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
     const isAstray = (entry: Entry) =>
       present.owns(entry.author)
         ? !this.#owns(entry) && (!entry.author.isUnknown || this.#areWritersConfirmed)
         : isFor(entry, this.#server) && present.resembles(entry.author)
-    if (outbox.entries.some(isAstray)) {
+    const astray = new Set(outbox.entries.filter(isAstray).map(({ writer }) => writer))
+    if (astray.size > 0) {
       const message =
         "the device has pending writes that may be this user's, but were made under another `url`, `user`, `iss` or token"
-      this.#reportOnce(this.#floor!, new Error(message))
+      this.#reportOnce(this.#floor!, new Error(`${message}. Their writers: ${[...astray].join(", ")}`))
     }
     this.#sender.wake()
   }
@@ -412,7 +410,8 @@ export class PendingWrites implements Writes, Overlay {
     const isForgotten = mayBeForgotten && this.#writers.mayHaveForgotten(entry)
     const refusal = isForgotten ? TOO_OLD : this.#outbox.isCancelled(entry) ? "cancelled" : this.#outcomes.get(entry)
     const hold = this.#present.hold(entry)
-    if (hold && !(hold.isAuthors && this.#outbox.isCancelled(entry))) {
+    const isBarred = hold !== undefined && !(hold.isAuthors && this.#outbox.isCancelled(entry))
+    if (isBarred && entry.number > this.#writers.numberOf(entry.writer)) {
       if (hold.message !== this.#failure?.message && token.text) this.parts.report(hold)
       throw hold
     }
@@ -420,7 +419,7 @@ export class PendingWrites implements Writes, Overlay {
     const savedId = this.#outbox.isCancelled(entry) && entry.author.subject !== undefined ? undefined : entry.authorId
     const byDefault = () => this.#present.viewer.subject ?? (this.#present.hasUser ? options.user!() : undefined)
     const user = savedId ?? (this.options.author ?? byDefault)()
-    return { token: token.text, user: user?.toString(), refusal }
+    return { token: token.text, user: user?.toString(), refusal, isInquiry: isBarred }
   }
 
   #guessAgain() {

@@ -5,7 +5,7 @@
 
 import type { ClientParts } from "../device/attachment.js"
 import { hasSubject, rightsOf } from "../identity.js"
-import { type Author, authorOf, differences, isSameUser, names, type Verdicts } from "./author.js"
+import { type Author, authorOf, differences, isRestless, isSameUser, names, type Verdicts } from "./author.js"
 import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
 
@@ -68,7 +68,7 @@ export class Present {
 
   /** The app's `user` lags behind its token, as when another tab has signed in with a cookie that they share. */
   get isTorn(): boolean {
-    return this.isForeign(this.author)
+    return this.isForeign(this)
   }
 
   /** Whose rows are shown. It differs from `author` while nothing proves that the token is that of the app's `user`. */
@@ -100,8 +100,8 @@ export class Present {
   }
 
   /** Whether the rows are another user's or another organization's than the write is. */
-  isElsewhere({ author }: Entry): boolean {
-    return this.isForeign(author) || this.differences(author).length > 0
+  isElsewhere(entry: Entry): boolean {
+    return this.isForeign(entry) || this.differences(entry.author).length > 0
   }
 
   /** Why a write that is not foreign must wait, if it must. */
@@ -125,8 +125,7 @@ export class Present {
     const { token } = this.parts
     const samples = [author, authorOf(token.text)]
     while (samples.length < 4) samples.push(await token.update().then(() => authorOf(token.text)))
-    for (const path of paths)
-      this.#isRestless.set(path, new Set(samples.map(({ claims }) => `${claims?.[path]}`)).size === samples.length)
+    for (const path of paths) this.#isRestless.set(path, isRestless(path, samples))
     this.revision++
   }
 
@@ -145,9 +144,12 @@ export class Present {
       `${path}/`.replaceAll(".", "/").startsWith(`/${name}/`.replaceAll(".", "/")),
     ) ?? (this.#isRestless.get(path) ? false : undefined)
 
-  /** Whether the token names another user than this author, although the app's `user` is the same. */
-  isForeign({ subject = this.author.subject }: Author): boolean {
-    return this.#bearer !== undefined && subject !== undefined && subject !== this.#bearer.subject
+  /**
+   * Whether the token names another user than a write's author, although the app's `user` is the same. If that `user` was
+   * stale, the write has somebody else's `sub`, and only the id from the option `author` is right.
+   */
+  isForeign({ author: { subject = this.author.subject }, authorId = subject }: Pick<Entry, "author" | "authorId">) {
+    return this.#bearer !== undefined && subject !== undefined && ![subject, authorId].includes(this.#bearer.subject)
   }
 
   #askForUser() {
@@ -218,7 +220,7 @@ export class Present {
     if (!isKnown && (text !== this.#promptText || this.#recalling)) return
     // Either `user` is stale, or they have a new `sub`. This page makes no writes, and the next begins afresh.
     if (!isKnown && this.#isRemembered) return this.forget()
-    if (!claims && !this.isForeign(this.author)) Object.assign(this.author, bearer)
+    if (!claims && !this.isTorn) Object.assign(this.author, bearer)
     if (JSON.stringify([subject, claims, members]) !== JSON.stringify([bearer.subject, bearer.claims, bearer.members]))
       this.outbox.note(ownerOfAuthor(user), () => ({ author: bearer }))
     ;[this.author, this.#isProven] = [bearer, true]

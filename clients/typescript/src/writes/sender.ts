@@ -29,8 +29,11 @@ export interface SenderHost {
   queue(): readonly Entry[]
   /** Asks the app for its token, which may turn out to be another user's. */
   renew(entry: Entry): Promise<void>
-  /** How the write is to be sent now. It throws if the write must wait. */
-  terms(entry: Entry): { token?: string } & Pick<SentWrite, "user" | "refusal">
+  /**
+   * How the write is to be sent now. It throws if the write must wait. If the rows show a write that the token may not carry,
+   * there is only an inquiry whether it has been applied.
+   */
+  terms(entry: Entry): { token?: string; isInquiry: boolean } & Pick<SentWrite, "user" | "refusal">
   isLive(): boolean
   /** The number in a writer's row as it was last seen, or else 0. */
   numberOf(writer: string): number
@@ -112,7 +115,7 @@ export class Sender {
   async #deliver(entry: Entry, signal: AbortSignal) {
     await this.host.renew(entry)
     if (entry !== this.#next() || signal.aborted) return
-    const { token, user, refusal } = this.host.terms(entry)
+    const { token, user, refusal, isInquiry } = this.host.terms(entry)
     const { writer, number, name } = entry
     const after = number - 1
     const post = async (more: Partial<SentWrite>) => {
@@ -120,6 +123,12 @@ export class Sender {
       const api = more.refusal === undefined ? entry.server?.api : undefined
       const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal, api)
       return { isOk: response.ok, status: response.status, body: lenientJson(await response.text()) }
+    }
+    if (isInquiry) {
+      // It has to follow itself, so the API can only acknowledge it as a repeat, or else fail. Its refusal is never recorded.
+      const { isOk, status, body } = await post({ after: number, refusal: LOST })
+      if (!isOk) throw new QueryError(describe(status, body), status)
+      return void this.#answeredAt.set(entry, Date.now())
     }
     // A row's number confirms every write up to it that has no refusal, so none is skipped. If one that has left the store was
     // applied, its refusal is a repeat and changes nothing. If not, a tab that still waits for it is told.

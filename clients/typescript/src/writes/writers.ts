@@ -59,6 +59,10 @@ export class Writers {
     return new Map(rows.map((row) => [row.writer, row]))
   }
 
+  numberOf(writer: string): number {
+    return Number(this.rows().get(writer)?.number ?? 0)
+  }
+
   /** When the user last wrote, by Postgres's clock, or else 0. */
   get latestTime(): number {
     const rows = this.areKnown ? [...this.rows().values()] : []
