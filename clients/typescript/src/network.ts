@@ -41,11 +41,9 @@ interface Requests {
 export class Network {
   readonly token: Token
   readonly #url: string
-  readonly #secret?: string
+  readonly #options: ClientOptions
   readonly #compare?: Comparer
   readonly #fetch: Fetch
-  /** The app's own `fetch` may take a relative URL where there is no page. */
-  readonly #hasOwnFetch: boolean
   readonly #core: Core
   readonly #dispatch: (event: Event) => void
   readonly #connection: Connection
@@ -78,11 +76,10 @@ export class Network {
     if (transport && !["websocket", "sse"].includes(transport)) throw new TypeError("`transport` is websocket or sse")
     const transports: Transport[] = transport ? [transport] : WebSocket ? ["websocket", "sse"] : ["sse"]
     this.#url = engineUrl(options.url)
-    this.#secret = options.secret
+    this.#options = options
     this.#compare = options.compare ?? options.store?.compare
     // A browser's `fetch` refuses to be called as a method of anything else.
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init)
-    this.#hasOwnFetch = options.fetch !== undefined
     this.#core = core
     this.#dispatch = dispatch
     this.token = new Token(options.token, {
@@ -92,7 +89,8 @@ export class Network {
       error: report,
     })
     // By this name a node ends the client's former link, which may be dead and still count towards its user's limits.
-    const client = `${Math.random()}`
+    // React Native has no `crypto`.
+    const client = `${globalThis.crypto?.randomUUID?.() ?? Math.random()}`
     this.#connection = new Connection(
       { url: `${this.#url}/v1/channel`, fetch: this.#fetch, WebSocket, transports },
       {
@@ -205,7 +203,7 @@ export class Network {
   }
 
   #pathOf(query: QueryKey): string {
-    return isPersonal(query) ? urlOf(query) : withParameters(query, { secret: this.#secret })
+    return isPersonal(query) ? urlOf(query) : withParameters(query, { secret: this.#options.secret })
   }
 
   #shapeOf({ id, query, handle, offset }: Entry): ShapeEntry {
@@ -311,7 +309,8 @@ export class Network {
       ...place,
       schema_in_body: life.hasFailed,
     })
-    if (!this.#hasOwnFetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
+    // The app's own `fetch` may take a relative URL where there is no page.
+    if (!this.#options.fetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const era = this.#era
     const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
     if (era !== this.#era && isProxied(query)) {

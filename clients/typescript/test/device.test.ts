@@ -164,11 +164,6 @@ savedStory(
     const list = world.open("numbers:0:1")
     await world.agrees()
     for (const limit of [2, 3]) await Promise.all([list.grow(limit), world.agrees()])
-    // The random writes may have left too few rows to fill it.
-    world.database.commit(({ a }) => {
-      for (const id of ["0", "1", "2"]) a.rows.set(id, { id, owner: "ada", n: id, note: "x" })
-    })
-    await world.run()
     assert.equal(world.client.state().queries.size, NAMES.length + 2)
     await reload(world, { store: deviceStore(records) })
     const again = world.open("numbers:0:1")
