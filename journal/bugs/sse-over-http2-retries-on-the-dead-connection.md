@@ -1,9 +1,27 @@
-# Sse over http2 retries on the dead connection (open)
+# Server-sent events over HTTP/2 were resumed on the dead connection
 
-Found by a model's test of the clients and connectors at `e2cbe868`. Its script, [`clients/sse-over-http2-retries-on-the-dead-connection`](../../tests/known-issues/clients/sse-over-http2-retries-on-the-dead-connection.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+A model's test of the clients and connectors at `e2cbe868` found this. Its script is `clients/sse-over-http2-retries-on-the-dead-connection`.
 
-- Harm: late. 21 to 22 s after a silent death, against 5 s over HTTP/1.1.
-- Takes: SSE in Chromium with TLS, and a connection that dies silently.
-- Promise: D38 (10 s), P35.
-- Cause: aborting the POST resets one stream, and Chromium reuses the dead connection until it gives that up itself.
-- Suggested fix: after silence, force another connection (Chromium pools by credentials mode, so alternating `credentials` may do, with CORS), or have the node send GOAWAY once a channel's POST has opened.
+## How it showed
+
+Chromium followed a channel by POST over TLS, and its connection died in silence. The next change came after 21 to 22 s, against 5 s over HTTP/1.1.
+
+## Cause
+
+Aborting the POST resets one stream, and Chromium reuses the connection until it gives that up itself.
+
+## Fix
+
+A node sends GOAWAY once it has answered a browser's channel. The channel goes on, and the next request opens another connection.
+
+A page cannot ask for one. Chromium has a second pool for requests without credentials, but to alternate would change which cookies are sent.
+
+## Cost and limits
+
+Over POST, each change to a browser's queries now takes a new connection. A proxy that speaks HTTP/2 to the node also has one for each such channel.
+
+If a proxy ends TLS, the browser's connection is the proxy's, and its silent death still takes as long. WebSockets, which the client tries first, do not have the problem.
+
+## Test
+
+`crates/sharedview/tests/protocol/channels.rs`: `a_browser_cannot_send_a_resume_on_the_connection_that_has_its_channel`.

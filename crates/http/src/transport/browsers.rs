@@ -11,12 +11,16 @@ pub const SIX_CONNECTIONS: &str = "a browser is following a shape over HTTP/1.1,
     connections to a host, so a seventh live shape will stall. Give --tls-certificate or put a proxy with HTTP/2 \
     in front, or put the shapes on a channel";
 
+pub fn is_browser(headers: &HeaderMap) -> bool {
+    headers.get(header::USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Mozilla/"))
+}
+
 /// Whether the request is from a browser that seems to be limited to HTTP/1.1. A proxy that received it over TLS
 /// can have received it over HTTP/2.
 pub fn has_six_connections(version: Version, headers: &HeaderMap) -> bool {
     let text = |name| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
     version < Version::HTTP_2
-        && text("user-agent").starts_with("Mozilla/")
+        && is_browser(headers)
         && !text("x-forwarded-proto").contains("https")
         && !text("forwarded").contains("proto=https")
 }

@@ -1,5 +1,9 @@
 //! Channels, as `docs/protocol.md` describes them. `attacks/channels.rs` is about who may have what.
 
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::{Value, json};
 use sv_testbed::{Balancer, Engine, Link, Postgres, Proxy, eventually, free_port};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -19,6 +23,29 @@ const TASKS: &str = "/v1/shape?table=tasks&where=project+IN+(SELECT+id+FROM+proj
 
 fn new_project(id: u32) -> String {
     format!("INSERT INTO projects VALUES ({id}, 1); INSERT INTO tasks VALUES ({id}, {id}, 'new')")
+}
+
+#[tokio::test]
+async fn a_browser_cannot_send_a_resume_on_the_connection_that_has_its_channel() {
+    let world = World::new(SCHEMA, &["--insecure"]).await;
+    let page = world.client.get(&format!("{PROJECTS}&offset=-1")).await;
+    let open = json!({ "type": "open", "shapes": [entry(0, PROJECTS, &page)] }).to_string();
+    for (id, agent, is_retired) in [(3, "Mozilla/5.0", true), (4, "node", false)] {
+        let socket = TokioIo::new(TcpStream::connect(("127.0.0.1", world.client.port)).await.unwrap());
+        let (mut sender, connection) = http2::handshake(TokioExecutor::new(), socket).await.unwrap();
+        tokio::spawn(connection);
+        let mut post = async || {
+            let request = hyper::Request::post("http://localhost/v1/channel").header("user-agent", agent);
+            sender.send_request(request.body(Full::new(Bytes::from(open.clone()))).unwrap()).await
+        };
+        let (mut events, mut text) = (post().await.unwrap().into_body(), String::new());
+        world.sql(&new_project(id)).await;
+        while !text.contains(&format!(r#""id":"{id}""#)) {
+            let frame = timeout(PATIENCE, events.frame()).await.unwrap().unwrap().unwrap();
+            text += &String::from_utf8_lossy(frame.data_ref().unwrap());
+        }
+        assert_eq!(post().await.is_err(), is_retired, "{agent}");
+    }
 }
 
 #[tokio::test]

@@ -15,12 +15,14 @@ use hyper::server::conn::http2::Builder;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::frames::FrameByFrame;
 use super::shared::{BUFFER_BYTES, Transport};
 use crate::server::api::{Api, Request, Routed};
 use crate::transport::body::{Body, Pieces};
+use crate::transport::browsers;
 use crate::transport::callers::Routing;
 use crate::transport::response::Response;
 use crate::transport::socket::stalled;
@@ -30,9 +32,11 @@ const MAX_STREAMS: u32 = 128;
 pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
     let streams = TaskTracker::new();
     let caller = transport.socket().caller().clone();
+    let retired = CancellationToken::new();
     // This part runs on the connection's task, before it reads another frame.
     let service = service_fn(|request| {
-        respond(api.clone(), Request::new(request, caller.clone()), caller.begin_routing())
+        let retired = browsers::is_browser(request.headers()).then(|| retired.clone());
+        respond(api.clone(), Request::new(request, caller.clone()), caller.begin_routing(), retired)
     });
     let connection = Builder::new(StallTimeouts { lease: api.gate.config.lease, streams: streams.clone() })
         .max_concurrent_streams(MAX_STREAMS)
@@ -57,6 +61,7 @@ pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
         // It needs no waker of its own: the connection is woken whenever an anonymous request has been routed.
         () = poll_fn(|_| if caller.should_close() { Poll::Ready(()) } else { Poll::Pending }) => {}
         () = caller.drain.begun() => {}
+        () = retired.cancelled() => {}
         () = idle() => {}
     }
     connection.as_mut().graceful_shutdown();
@@ -66,13 +71,24 @@ pub async fn serve(api: &Arc<Api>, transport: impl Transport) {
     }
 }
 
-async fn respond(api: Arc<Api>, request: Request, routing: Option<Routing>) -> Result<Response, Infallible> {
+/// A browser's connection takes no more requests once it has a channel. If it died in silence, the browser would send the
+/// channel's resume on it too, and a page cannot ask for another.
+async fn respond(
+    api: Arc<Api>,
+    request: Request,
+    routing: Option<Routing>,
+    retired: Option<CancellationToken>,
+) -> Result<Response, Infallible> {
     let is_head = request.method == Method::HEAD;
     let routed = Box::pin(api.route(request)).await;
     drop(routing);
     let response = match routed {
         Routed::Shape(request) => Box::pin(api.answer(request)).await,
-        Routed::Post(post) => Box::pin(api.answer_post(post)).await,
+        Routed::Post(post) => {
+            let response = Box::pin(api.answer_post(post)).await;
+            retired.filter(|_| response.status().is_success()).iter().for_each(CancellationToken::cancel);
+            response
+        }
         Routed::Answered(response) => response,
         Routed::WebSocket(_) => unreachable!("only HTTP/1.1 can upgrade"),
     };
