@@ -52,7 +52,9 @@ const scroll = (page: Page, direction: number, screens: number) =>
       const top = Number([...list.querySelectorAll("li")].find((it) => it.offsetTop >= list.scrollTop)?.dataset.rank)
       if (top !== tops.at(-1)) tops.push(top)
       if (list.children.length > 120 || Date.now() > end) throw new Error("the list has kept its old rows, or is stuck")
-      list.scrollTop += direction * list.clientHeight
+      // A colleague's new task pushes the last one out of the first window, which would rightly move a list that is at its end.
+      const isAtEnd = list.dataset.from === "Infinity" && list.scrollHeight - list.scrollTop < 2.5 * list.clientHeight
+      if (!isAtEnd) list.scrollTop += direction * list.clientHeight
     }
     return tops
   }, { direction, screens })
