@@ -163,8 +163,7 @@ const MAX_RESUMES = 3
 const MAX_TICKET_RESUMES = 20
 const UNTROUBLED = { failures: 0, refusals: 0, error: undefined, wasUnauthorized: false }
 const UNKNOWN_ORDER = "."
-const NO_SORT_KEYS =
-  'this collation has no exact sort keys, so the rows cannot be put in order: add COLLATE "C" or sharedview.unicode'
+const NO_SORT_KEYS = 'this collation has no exact sort keys: add COLLATE "C" or sharedview.unicode'
 
 export class Core {
   readonly state = new State()
@@ -379,9 +378,9 @@ export class Core {
     if (mayPass) this.#begin(query)
   }
 
-  #fetch(life: Life) {
+  #fetch(life: Life, { failures, refusals }: Pick<QueryRecord, "failures" | "refusals"> = life.query) {
     const { id, query, handle, offset, growsFrom } = life
-    const { spare, failures, refusals } = query
+    const { spare } = query
     life.stage = "fetching"
     life.aside = []
     this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, growsFrom, spare, failures, refusals })
@@ -409,8 +408,7 @@ export class Core {
       life.stage = "joining"
       this.#effects.push({ type: "add", ...entryOf(life) })
     } else {
-      const { key, spare } = life.query
-      this.#effects.push({ type: "fetch", id: life.id, query: key, handle, offset, spare, failures: 0 })
+      this.#fetch(life, { failures: 0 })
     }
   }
 

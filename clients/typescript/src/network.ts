@@ -1,7 +1,7 @@
 // Carries out the core's effects on the network, and adds the credentials, which the core never sees.
 
 import type { ClientOptions, Transport } from "./api.js"
-import type { Comparer, Comparison } from "./comparison.js"
+import type { Comparison } from "./comparison.js"
 import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
@@ -42,7 +42,6 @@ export class Network {
   readonly token: Token
   readonly #url: string
   readonly #options: ClientOptions
-  readonly #compare?: Comparer
   readonly #fetch: Fetch
   readonly #core: Core
   readonly #dispatch: (event: Event) => void
@@ -77,7 +76,6 @@ export class Network {
     const transports: Transport[] = transport ? [transport] : WebSocket ? ["websocket", "sse"] : ["sse"]
     this.#url = engineUrl(options.url)
     this.#options = options
-    this.#compare = options.compare ?? options.store?.compare
     // A browser's `fetch` refuses to be called as a method of anything else.
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init)
     this.#core = core
@@ -235,7 +233,8 @@ export class Network {
   }: Extract<Effect, { type: "fetch" }>) {
     const life = this.#requestsOf(entry)
     const { query } = entry
-    const comparison = offset === "-1" && (this.#comparisons.get(query) ?? this.#compare?.(query, this.#core.state))
+    const compare = this.#options.compare ?? this.#options.store?.compare
+    const comparison = offset === "-1" && (this.#comparisons.get(query) ?? compare?.(query, this.#core.state))
     if (comparison) this.#comparisons.set(query, comparison)
     if (failures || refusals) await sleep((life.retryAfter ?? 0) + backOff(failures, refusals), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.

@@ -88,7 +88,7 @@ export class LiveQuery implements Query {
     const present = limitOf(this.key)
     if (!present) throw new TypeError("only a query that has its own `orderBy` and `limit` can grow")
     if (!Number.isSafeInteger(limit) || limit < present) {
-      throw new RangeError(`\`grow\` takes the new limit, which is a whole number of at least ${present}`)
+      throw new RangeError(`\`grow\` takes the new limit, a whole number of at least ${present}`)
     }
     if (this.#closed || limit === present) return this.ready
     const larger = this.#host.open(withLimit(this.key, limit), this.#isRaw, this.patience)
