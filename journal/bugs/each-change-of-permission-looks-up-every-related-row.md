@@ -29,7 +29,9 @@ Every row is still looked up again in these cases:
 - A change may alter which views a subquery reads, as when the user joins a team.
 - The follower is private, because its groups have over 256 MB of hidden rows.
 
+Under `NOT IN`, the rows whose left side is NULL are tested at every change to the subquery.
+
 ## Test
 
 In the engine's `related_work.rs`: `a_change_of_permission_looks_up_only_the_groups_that_asked_about_it` and `a_change_of_permission_tests_only_the_rows_of_a_large_group_that_asked_about_it`.
-With 5,000 rows, a change took 80,000 to 100,000 units of work. It now takes under 600.
+With 5,000 rows, a change took 80,000 to 100,000 units of work. It now takes under 600. Two more tests there cover negation, and a write that leaves a permission as it was.

@@ -96,6 +96,28 @@ fn a_change_of_permission_tests_only_the_rows_of_a_large_group_that_asked_about_
 }
 
 #[test]
+fn a_permission_under_negation_costs_no_more() {
+    for hidden in [
+        "author NOT IN (SELECT team FROM users WHERE banned = 1)",
+        "NOT EXISTS (SELECT 1 FROM users WHERE users.team = comments.author AND banned = 1)",
+    ] {
+        let bans = (0..CHANGES).map(|id| row(USERS, id, [id, 1]));
+        assert_little_work(&mut long_thread(), hidden, bans, CHANGES as usize);
+    }
+}
+
+#[test]
+fn a_write_that_leaves_a_permission_as_it_was_tests_no_rows() {
+    let touches = (1..=CHANGES).map(|time| row(USERS, 0, [0, -time]));
+    assert_little_work(
+        &mut long_thread(),
+        "task IN (SELECT id FROM users WHERE banned - team < 1)",
+        touches,
+        0,
+    );
+}
+
+#[test]
 fn a_group_with_a_rare_match_is_not_scanned_for_a_row_that_does_not_match() {
     let posts = (MANY..MANY + CHANGES).map(|id| row(COMMENTS, id, [0, id]));
     assert_little_work(&mut long_thread(), "author < 1 ORDER BY id DESC LIMIT 1", posts, 0);
@@ -128,7 +150,7 @@ fn an_import_under_nested_relations_takes_few_reads() {
         let link = Link { name: "reactions".into(), shape: "reactions".into(), parent: 1, on, is_one: false };
         query.relations.push(Related { link, shape: shape("reactions", "author >= 0") });
         let node = &mut node_with([row(TASKS, -1, [0, 0])]);
-        open(node, &query);
+        let (subscription, from) = (open(node, &query), node.database.position);
         node.effects.clear();
         // A task is unlocked only after it has its comment.
         let import = |id| {
@@ -144,8 +166,18 @@ fn an_import_under_nested_relations_takes_few_reads() {
         }
         node.follow_all();
         node.settle();
-        let reads = node.effects.iter().filter(|it| matches!(it, Effect::Read { .. })).count();
-        assert_eq!(read_and_given(node).1 as i64, 4 * ISSUES + 1 + 3 * (ISSUES - 50));
-        assert!(reads < ISSUES as usize / 3, "it took {reads} reads");
+        let reads = |node: &Node| node.effects.iter().filter(|it| matches!(it, Effect::Read { .. })).count();
+        let events = (4 * ISSUES + 1 + 3 * (ISSUES - 50)) as usize;
+        assert_eq!(read_and_given(node).1, events);
+        assert!(reads(node) < ISSUES as usize / 3, "it took {} reads", reads(node));
+
+        node.step(Input::Unsubscribe(subscription));
+        while node.engine.statistics().views > 0 {
+            node.step(Input::Tick);
+        }
+        let subscription = node.subscribe_to(&query);
+        node.effects.clear();
+        assert_eq!(catch_up(node, subscription, from), events);
+        assert!(reads(node) < ISSUES as usize / 3, "a resume took {} reads", reads(node));
     }
 }
