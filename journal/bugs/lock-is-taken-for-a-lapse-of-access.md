@@ -1,0 +1,13 @@
+# A lock is taken for a lapse of access
+
+A model's review of the serve nodes at `ccd6d130` found this. Its script is [`serving/lock-is-taken-for-a-lapse-of-access`](../../tests/known-issues/serving/lock-is-taken-for-a-lapse-of-access.mjs).
+
+## How it showed
+
+A client polled without a pause, with tokens of 6 s that overlapped. A locked table held its shape up for 24 s, while one of its rows kept changing. It then got a 409 `access_lapsed`. A client with one long token resumed.
+
+## Cause
+
+The handle says [until when its stream has shown a token](returning-member-is-sent-what-was-deleted-meanwhile.md#fix), and only a 200 brings a new handle. A poll that is held up ends with a 401 or a 503, so the tokens that it showed are forgotten.
+
+Open.
