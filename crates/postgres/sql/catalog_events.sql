@@ -54,6 +54,7 @@ CREATE OR REPLACE FUNCTION @name@.emit_event(kind text, detail json) RETURNS voi
 $$;
 
 -- Makes the table `leaving` leave, or else every table but those `kept`. It needs no lock and no current snapshot.
+-- The engine's clock is a table to the decoder, and no migration affects it.
 CREATE OR REPLACE FUNCTION @name@.record_departure(leaving oid, kept oid[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.put_in_doubt(leaving) WHERE CASE WHEN leaving IS NULL THEN false
@@ -63,5 +64,5 @@ BEGIN
   INSERT INTO @name@.lapses VALUES (leaving, kept);
   PERFORM @name@.emit_in(NULL, CASE WHEN kept IS NULL
     THEN json_build_object('Fact', json_build_object('Left', leaving::int8))
-    ELSE json_build_object('Only', kept::int8[]) END);
+    ELSE json_build_object('Only', kept::int8[] || @clock@::int8) END);
 END $$;

@@ -2,7 +2,7 @@
 //! repairing them.
 
 use serde::Deserialize;
-use sv_model::TableId;
+use sv_model::{Clock, TableId};
 
 use crate::client::Connection;
 use crate::config::Target;
@@ -179,6 +179,7 @@ impl Condition {
 fn render(target: &Target, script: &str) -> String {
     let script = script
         .replace("@damage@", DAMAGE)
+        .replace("@clock@", &Clock::TABLE.0.to_string())
         .replace("@former_identities@", FORMER_IDENTITIES)
         .replace("@others_objects@", OTHERS_OBJECTS)
         .replace("@checksum@", include_str!("../sql/checksum.sql"))

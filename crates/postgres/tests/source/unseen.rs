@@ -1,13 +1,15 @@
 //! Migrations that the triggers see from an old snapshot, or while another is under way.
 
 use anyhow::Result;
-use sv_model::Catalog;
+use sv_model::{Catalog, Clock};
+use sv_ports::CatalogEvent;
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, name, start, until};
 
 on_each_version!(
     a_migration_from_an_old_snapshot_is_noticed_in_its_own_transaction,
+    a_migration_from_an_old_snapshot_does_not_stop_the_clock,
     a_migration_from_before_the_installation_is_noticed,
     a_join_cannot_slip_inside_a_concurrent_detach,
     a_type_and_its_table_that_migrate_at_once_do_not_hide_each_other,
@@ -46,6 +48,20 @@ async fn a_migration_from_an_old_snapshot_is_noticed_in_its_own_transaction(
         let news = follower.news().await?;
         assert!(news.len() == 2 && news[0] == "left", "{sql}: {news:?}");
         client.batch_execute("DROP SCHEMA s CASCADE").await?;
+    }
+    Ok(())
+}
+
+async fn a_migration_from_an_old_snapshot_does_not_stop_the_clock(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) =
+        start(options, "CREATE TABLE t (id int); CREATE MATERIALIZED VIEW report AS TABLE t").await?;
+    follower.opened.session.emit(Some(CatalogEvent::Joined(Clock::table()))).await?;
+    assert_eq!(follower.news().await?, ["joined"]);
+    for level in ["REPEATABLE READ", "SERIALIZABLE"] {
+        for sql in ["REFRESH MATERIALIZED VIEW report", "ALTER TABLE t ALTER id SET DEFAULT 1"] {
+            postgres.execute(&format!("BEGIN ISOLATION LEVEL {level}; {sql}; COMMIT")).await?;
+            assert_eq!(follower.news().await?, [""; 0], "{sql} at {level}");
+        }
     }
     Ok(())
 }
