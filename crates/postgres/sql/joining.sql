@@ -244,7 +244,7 @@ BEGIN
   -- A detach that no trigger holds up may have begun since the test above, and be part of what has just been recorded.
   IF @name@.is_detaching(root) THEN RAISE lock_not_available; END IF;
   PERFORM @name@.begin_counting_dead_rows(root);
-  PERFORM @name@.note_scan(root, is_scanned), @name@.note_key_index(root);
+  PERFORM @name@.note_scan(root, is_scanned), @name@.note_key_index(root), @name@.remember_key_choice(root);
   PERFORM @name@.block_unchecked_writes(root);
   -- No check would find a migration that has committed since the first tests, and is part of what has been remembered.
   IF NOT @name@.is_intact(root) OR @name@.overtaking_versions(root) <> type_versions THEN RAISE lock_not_available; END IF;
@@ -292,7 +292,7 @@ BEGIN
   UPDATE @name@.followed SET stamp = stamp WHERE member = recheck.root AND premises <> @name@.current_baseline(member);
   IF FOUND THEN PERFORM @name@.update_baseline(recheck.root, false); END IF;
   IF @name@.is_intact(root) AND @name@.why_unreadable(root) IS NULL AND @name@.is_describable(root) THEN
-    PERFORM @name@.remember_storage(root);
+    PERFORM @name@.remember_storage(root), @name@.remember_key_choice(root);
     PERFORM @name@.emit(json_build_object('Checked', @name@.describe(root)));
   ELSIF @name@.event_trigger_versions() IS NULL THEN
     -- This drops any baseline from a time with event triggers, which the table's next migration would deviate from.

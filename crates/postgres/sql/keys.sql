@@ -167,6 +167,26 @@ BEGIN
   PERFORM @name@.emit_event('Left', to_json(joined::int8)) FROM @name@.followed WHERE member = joined AND is_unscanned;
 END $$;
 
+-- Adds the columns of the table's `key_index` to `key_choices`, under their present names and numbers.
+CREATE OR REPLACE FUNCTION @name@.remember_key_choice(root oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO @name@.key_choices
+    SELECT coalesce(choice.rank, (SELECT max(rank) + 1 FROM @name@.key_choices), 0), root, numbers, nspname, relname, names
+    FROM @name@.key_index(root), @name@.key_choice(root, numbers) choice WHERE names IS NOT NULL AND NOT EXISTS (SELECT FROM @name@.key_choices
+      WHERE (relation, key_numbers, schema_name, table_name, key_names) = (root, numbers, nspname, relname, names));
+  IF NOT FOUND THEN RETURN; END IF;
+  DELETE FROM @name@.key_choices WHERE ctid = ANY (ARRAY(SELECT ctid FROM @name@.key_choices
+    WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) AND NOT EXISTS (SELECT FROM pg_class WHERE relname = table_name)
+    FOR UPDATE SKIP LOCKED));
+END $$;
+
+-- Before version 37 the version of a key's index had those of its columns.
+UPDATE @name@.followed SET key_index = version, row_versions = jsonb_set(row_versions, '{table,2}',
+    to_jsonb(replace(row_versions #>> '{table,2}', key_index, version)))
+  FROM pg_class c, @name@.key_index(c.oid) WHERE c.oid = member AND key_index LIKE '%}'
+    AND key_index = concat_ws(' ', split_part(version, ' ', 1), split_part(version, ' ', 2), ARRAY(SELECT a.xmin
+      FROM unnest(numbers) WITH ORDINALITY k(attnum, place) JOIN pg_attribute a USING (attnum) WHERE attrelid = member ORDER BY place));
+
 -- A join's record of the index that serves as its table's key. A new one must count as a change: see `followed_version`.
 CREATE OR REPLACE FUNCTION @name@.note_key_index(joined oid) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE

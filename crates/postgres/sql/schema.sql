@@ -114,7 +114,13 @@ CREATE TABLE IF NOT EXISTS @name@.harmless_writers (id xid8 PRIMARY KEY, joined 
 -- role cannot write here, unless it owns the schema.
 CREATE TABLE IF NOT EXISTS @name@.withdrawn (root regclass NOT NULL);
 
+-- The columns that have been the key of a table with no primary key. `key_index` prefers those of the lowest `rank`. A rename
+-- keeps the numbers and a dump keeps the names, so either will do. The rows outlast a departure and a history.
+CREATE TABLE IF NOT EXISTS @name@.key_choices (rank int NOT NULL, relation oid NOT NULL, key_numbers int2[] NOT NULL,
+  schema_name name NOT NULL, table_name name NOT NULL, key_names name[] NOT NULL);
+
 -- If a publication FOR ALL TABLES takes these tables in, updating them needs a replica identity.
+ALTER TABLE @name@.key_choices REPLICA IDENTITY FULL;
 ALTER TABLE @name@.withdrawn REPLICA IDENTITY FULL;
 ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
 ALTER TABLE @name@.lapses REPLICA IDENTITY FULL;
@@ -305,22 +311,39 @@ BEGIN
     FROM pg_database d, LATERAL (SELECT c.collprovider = 'd') it(is_default) WHERE datname = current_database());
 END $$;
 
+-- What `key_choices` would say of these columns of the table, with the rank that they already have there, if any.
+CREATE OR REPLACE FUNCTION @name@.key_choice(root oid, numbers int2[], OUT rank int, OUT is_by_name bool,
+  OUT nspname name, OUT relname name, OUT names name[]) LANGUAGE sql STABLE AS $$
+  SELECT known.rank, is_by_name, n.nspname, c.relname, names FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    CROSS JOIN LATERAL (SELECT array_agg(attname ORDER BY place) FROM unnest(numbers) WITH ORDINALITY k(attnum, place)
+      JOIN pg_attribute USING (attnum) WHERE attrelid = root) columns(names)
+    LEFT JOIN LATERAL (SELECT k.rank, key_names = names AS is_by_name FROM @name@.key_choices k
+      WHERE (relation, key_numbers) = (root, numbers) OR (schema_name, table_name, key_names) = (n.nspname, c.relname, names)
+      ORDER BY 1, 2 DESC LIMIT 1) known ON true
+    WHERE c.oid = root
+$$;
+
 -- The unique index that tells a table's rows apart, if it has no primary key. It is the oldest that will do, so that a new
--- one changes nothing. Its `version` changes whenever it may have let a duplicate in, as a column that was nullable for a
--- while would. The triggers announce no command on an index, so the catalog check compares that with `followed.key_index`.
+-- one changes nothing. A rebuilt index looks new, so `key_choices` comes first.
+--
+-- Its `version` changes whenever the index may have let a duplicate in. The triggers announce no command on an index, so the
+-- catalog check compares that with `followed.key_index`. A column that was nullable for a while is found as any other
+-- migration of a column is, but a NOT NULL that was not valid for a while shows only by its new oid.
 CREATE OR REPLACE FUNCTION @name@.key_index(root oid, OUT numbers int2[], OUT version text) LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p') THEN RETURN; END IF;
-  SELECT keys, concat_ws(' ', indexrelid, i.xmin, written) INTO numbers, version
+  SELECT keys, concat_ws(' ', indexrelid, i.xmin, (SELECT string_agg(oid::text, ' ' ORDER BY oid) FROM pg_constraint
+      WHERE conrelid = root AND contype = 'n' AND conkey <@ keys)) INTO numbers, version
     FROM pg_index i JOIN pg_class c ON c.oid = indrelid, LATERAL (
-      SELECT array_agg(attnum ORDER BY place) AS keys, array_agg(a.xmin ORDER BY place) AS written
+      SELECT array_agg(attnum ORDER BY place) AS keys
         FROM generate_series(0, indnkeyatts - 1) place JOIN pg_attribute a ON attrelid = root AND attnum = indkey[place]
           JOIN pg_opclass class ON class.oid = indclass[place]
         WHERE attnotnull AND (opcdefault OR class.oid < 16384) AND NOT EXISTS (SELECT FROM pg_constraint
-          WHERE conrelid = root AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated)) sound
+          WHERE conrelid = root AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated)) sound,
+      @name@.key_choice(root, keys) choice
     WHERE indrelid = root AND relkind = 'r' AND NOT relispartition AND indisunique AND indimmediate AND indisvalid AND indisready
       AND indpred IS NULL AND cardinality(keys) = indnkeyatts
-    ORDER BY indexrelid LIMIT 1;
+    ORDER BY rank, is_by_name DESC, indexrelid LIMIT 1;
 END $$;
 
 CREATE OR REPLACE FUNCTION @name@.key_index_version(root oid) RETURNS text LANGUAGE sql STABLE AS $$
@@ -465,7 +488,8 @@ BEGIN
   RETURN (SELECT problem FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, format(CASE
       WHEN c.oid < 16384 OR nspname = 'information_schema' OR nspname LIKE 'pg\_%'
           OR nspname LIKE 'sharedview%' AND relname IN ('settings', 'followed', 'facts', 'lapses', 'judged', 'watched', 'inferred',
-            'lives', 'detaching', 'withdrawn', 'harmless_writers', 'trigger_failures', 'unchecked_writes', 'key_joins', 'admitted')
+            'lives', 'detaching', 'withdrawn', 'harmless_writers', 'trigger_failures', 'unchecked_writes', 'key_joins', 'admitted',
+            'key_choices')
         THEN '%s is a system table, which cannot be synced'
       WHEN relkind NOT IN ('r', 'p') THEN '%s is not an ordinary table: sync the tables that it reads instead'
       WHEN elsewhere IS NOT NULL THEN '%s cannot be synced: %5$s'

@@ -135,6 +135,8 @@ BEGIN
     END IF;
     RETURN;
   END IF;
+  -- A later command could give the table its former key back before any check has looked.
+  PERFORM @name@.put_in_doubt(root) WHERE @name@.has_other_key_index(root);
   -- A command on a type holds no lock on the table, which may have been dropped by now.
   SELECT described INTO STRICT definition FROM @name@.describe(root) described WHERE described IS NOT NULL;
   PERFORM @name@.emit(json_build_object('Migrated', json_build_object(

@@ -6,11 +6,18 @@ use anyhow::Result;
 use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, POLLS_CATALOG, ROLES, Role, name, refusal, set_up, start};
+use crate::covered_up::join_until_it_stays;
+use crate::follower::{
+    Follower, POLLS_CATALOG, ROLES, Role, is_end_of_history, name, refusal, set_up, start,
+};
 
 on_each_version!(
     only_an_index_that_rules_out_duplicates_is_a_key,
-    no_change_of_the_index_lets_a_duplicate_through
+    no_change_of_the_index_lets_a_duplicate_through,
+    a_harmless_command_on_a_column_of_the_key_costs_no_refetch,
+    nor_does_one_before_a_crash,
+    nulls_that_come_and_go_in_one_transaction_are_noticed,
+    the_key_stays_when_its_index_is_rebuilt
 );
 
 async fn only_an_index_that_rules_out_duplicates_is_a_key(options: PostgresOptions) -> Result<()> {
@@ -100,9 +107,7 @@ const CHANGES: &[(&str, &[&str])] = &[
 ];
 
 async fn no_change_of_the_index_lets_a_duplicate_through(options: PostgresOptions) -> Result<()> {
-    // A session that polls and has no event triggers ends the history at any migration.
-    let roles = ROLES.into_iter().filter(|role| *role != Role::Owner || !POLLS_CATALOG.get());
-    futures::future::try_join_all(roles.map(|role| try_each_change(options.clone(), role))).await.map(drop)
+    futures::future::try_join_all(roles().map(|role| try_each_change(options.clone(), role))).await.map(drop)
 }
 
 async fn try_each_change(options: PostgresOptions, role: Role) -> Result<()> {
@@ -156,5 +161,100 @@ async fn try_each_change(options: PostgresOptions, role: Role) -> Result<()> {
     assert_eq!(follower.table("away3").primary_key, [0, 1]);
     postgres.execute("ANALYZE away3; INSERT INTO away3 VALUES (3, 3, 3)").await?;
     assert_eq!(follower.news().await?, ["> 3|3|3"], "{role:?}");
+    Ok(())
+}
+
+/// A session that polls and has no event triggers ends the history at any migration.
+fn roles() -> impl Iterator<Item = Role> {
+    ROLES.into_iter().filter(|role| *role != Role::Owner || !POLLS_CATALOG.get())
+}
+
+async fn a_harmless_command_on_a_column_of_the_key_costs_no_refetch(options: PostgresOptions) -> Result<()> {
+    let run = async |role| {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        let url = set_up(&postgres, role, &TABLE.replace('#', "t")).await?;
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("t").await?;
+        for sql in [
+            "ALTER TABLE t ALTER a SET DEFAULT 1",
+            "GRANT SELECT (a) ON t TO PUBLIC",
+            "ALTER TABLE t ALTER b SET STATISTICS 500",
+            "ALTER TABLE t RENAME b TO c",
+        ] {
+            postgres.execute(sql).await?;
+            assert_eq!(follower.news().await?, ["Columns([])"], "{role:?}: {sql}");
+            follower.rechecked(&postgres).await?;
+            assert_eq!(follower.news().await?, [""; 0], "{role:?}: {sql}");
+        }
+        Ok(())
+    };
+    futures::future::try_join_all(roles().map(run)).await.map(drop)
+}
+
+async fn nor_does_one_before_a_crash(options: PostgresOptions) -> Result<()> {
+    let (mut postgres, mut follower) = start(options, "CREATE TABLE t (a int NOT NULL UNIQUE)").await?;
+    follower.join("t").await?;
+    follower.acknowledge(&postgres, follower.position).await?;
+    let catalog = follower.catalog.clone();
+    let identity = follower.stop(&postgres).await?;
+    postgres.execute("ALTER TABLE t ALTER a SET DEFAULT 1; INSERT INTO t DEFAULT VALUES").await?;
+    postgres.crash();
+    postgres.restart().await?;
+    let mut follower = Follower::open(&postgres.url(), catalog).await?;
+    let news = follower.news().await?;
+    assert!(news.ends_with(&["Columns([])".into(), "> 1".into()]) && follower.left_at.is_none(), "{news:?}");
+    assert_eq!(follower.opened.identity, identity);
+    Ok(())
+}
+
+/// Each is alone in its database, since a migration that no trigger sees may end the history.
+async fn nulls_that_come_and_go_in_one_transaction_are_noticed(options: PostgresOptions) -> Result<()> {
+    let announced =
+        "ALTER TABLE t ALTER b DROP NOT NULL; INSERT INTO t VALUES (1), (1); DELETE FROM t WHERE n = 2;
+        UPDATE t SET b = n; ALTER TABLE t ALTER b SET NOT NULL, ALTER b SET DEFAULT 5";
+    let by_hand =
+        "UPDATE pg_attribute SET attnotnull = false WHERE attrelid = 't'::regclass AND attname = 'b';
+        INSERT INTO t VALUES (1), (1); DELETE FROM t WHERE n = 2; UPDATE t SET b = n;
+        UPDATE pg_attribute SET attnotnull = true WHERE attrelid = 't'::regclass AND attname = 'b'";
+    let run = async |(role, sql)| {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        let url = set_up(&postgres, role, &TABLE.replace('#', "t")).await?;
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("t").await?;
+        postgres.execute(sql).await?;
+        match follower.news().await {
+            // Ingest starts the whole table again if a column of its key is rewritten.
+            Ok(news) => {
+                assert!(news.iter().any(|it| it == "left" || it == "Columns([1])"), "{role:?}: {news:?}")
+            }
+            Err(error) => assert!(is_end_of_history(&error.to_string()), "{error}"),
+        }
+        Ok(())
+    };
+    let cases =
+        [Role::Superuser, Role::Owner].into_iter().flat_map(|role| [(role, announced), (role, by_hand)]);
+    futures::future::try_join_all(cases.map(run)).await.map(drop)
+}
+
+async fn the_key_stays_when_its_index_is_rebuilt(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (gone int, token text NOT NULL, id int NOT NULL); CREATE UNIQUE INDEX by_id ON t (id)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("t").await?;
+    // The last is how a dump's restore makes a table, with other numbers for its columns.
+    let restore = "DROP TABLE t; CREATE TABLE t (token text NOT NULL UNIQUE, code int NOT NULL UNIQUE)";
+    for (sql, key) in [
+        ("CREATE UNIQUE INDEX ON t (token)", "id"),
+        ("REINDEX INDEX CONCURRENTLY by_id", "id"),
+        ("ALTER TABLE t RENAME id TO code", "code"),
+        ("DROP INDEX by_id", "token"),
+        ("CREATE UNIQUE INDEX ON t (code)", "code"),
+        (restore, "code"),
+    ] {
+        postgres.execute(sql).await?;
+        follower.news().await?;
+        join_until_it_stays(&mut follower, "t").await?;
+        let table = follower.table("t");
+        assert_eq!(table.primary_key, [table.column_named(key).unwrap().slot], "{sql}");
+    }
     Ok(())
 }
