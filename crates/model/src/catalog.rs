@@ -134,19 +134,25 @@ impl Table {
 
     /// Takes from an earlier definition of the table all that the engine decides, and Postgres does not: the schema
     /// versions, the deleted shapes, the history of names, the omitted columns and the planner's hints.
+    ///
+    /// A table with a new primary key keeps its own hints. They say whether the former key is still unique, and no
+    /// client stays on the paths that the earlier ones chose.
     pub fn inherit(&mut self, earlier: &Table) {
         self.schema_version = earlier.schema_version;
         self.deleted_shapes.clone_from(&earlier.deleted_shapes);
         self.name_changes.clone_from(&earlier.name_changes);
+        let has_same_key = self.primary_key == earlier.primary_key;
         for column in &mut self.columns {
             let Some(earlier) = earlier.column(column.slot) else {
                 column.schema_version = earlier.schema_version;
                 continue;
             };
-            column.revisions.clone_from(&earlier.revisions);
             (column.schema_version, column.altered_at) = (earlier.schema_version, earlier.altered_at);
-            (column.indexed, column.distinct) = (earlier.indexed, earlier.distinct);
-            column.hints.clone_from(&earlier.hints);
+            if has_same_key {
+                column.revisions.clone_from(&earlier.revisions);
+                (column.indexed, column.distinct) = (earlier.indexed, earlier.distinct);
+                column.hints.clone_from(&earlier.hints);
+            }
             column.is_omitted = earlier.is_omitted && !self.primary_key.contains(&column.slot);
         }
     }

@@ -7,6 +7,7 @@ use crate::follower::{Follower, show, start, until};
 
 on_each_version!(
     harmless_migrations_rewrite_nothing,
+    a_new_primary_key_comes_with_the_unique_keys_of_its_time,
     migrations_that_change_values_name_the_columns,
     tables_that_cannot_be_followed_leave,
     partitions,
@@ -87,6 +88,15 @@ async fn harmless_migrations_rewrite_nothing(options: PostgresOptions) -> Result
     let columns: Vec<_> = table.columns.iter().map(|column| (column.slot, &*column.name)).collect();
     assert_eq!(columns, [(0, "id"), (1, "b"), (2, "a"), (3, "m"), (4, "p"), (7, "c"), (8, "d")]);
     assert!(!table.columns[1].indexed, "only a revision changes hints");
+    Ok(())
+}
+
+async fn a_new_primary_key_comes_with_the_unique_keys_of_its_time(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("s.t").await?;
+    let sql = "ALTER TABLE t ADD UNIQUE (id), DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, id)";
+    assert_eq!(migrate(&postgres, &mut follower, sql).await?, ["Everything"]);
+    assert_eq!(follower.table("s.t").columns[0].hints.unique_keys, [[0]]);
     Ok(())
 }
 
