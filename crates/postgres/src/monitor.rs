@@ -28,6 +28,10 @@ use crate::zone;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: u32 = 2;
+/// An application may give its clients any position to wait for, and the stream reaches only those that are flushed. What
+/// an open transaction has written stays in memory until something commits. This commit waits for nothing and is not
+/// streamed, but has Postgres flush all before it.
+const FLUSH_SOON: &str = "SELECT set_config('synchronous_commit', 'off', true), pg_current_xact_id()";
 
 /// The answer to `sql/survey.sql`.
 #[derive(Deserialize)]
@@ -47,6 +51,7 @@ struct Survey {
     replication: Replication,
     /// The end of the flushed WAL.
     head: Position,
+    has_unflushed_wal: bool,
     fingerprints: Vec<String>,
 }
 
@@ -236,6 +241,9 @@ impl Monitor<'_> {
             }
         }
 
+        if survey.has_unflushed_wal {
+            self.connection.execute(FLUSH_SOON, &[]).await?;
+        }
         self.note_standbys(&survey);
         let retained_bytes = survey.retained_bytes.unwrap_or_default().max(0) as u64;
         if self.restart_points.take_due(survey.head, retained_bytes, unsent_bytes) {

@@ -8,6 +8,7 @@ use sv_testbed::PostgresOptions;
 use crate::follower::{Follower, LIMIT, source_config, start};
 
 on_each_version!(
+    the_stream_passes_what_an_open_transaction_has_left_unflushed,
     a_transaction_that_fills_postgress_disk_is_not_decoded_again,
     streaming_returns_once_the_slot_is_past_what_the_spool_could_not_keep,
     a_leader_begins_while_a_transaction_that_analyzed_every_table_is_open,
@@ -109,4 +110,26 @@ async fn a_leader_begins_while_a_transaction_that_analyzed_every_table_is_open(
     assert_eq!(follower.news().await?, ["> 1|x"]);
     assert_eq!(follower.scan("t").await?, ["1|x"]);
     Ok(())
+}
+
+/// An application may hand any position to a client, which waits for it.
+async fn the_stream_passes_what_an_open_transaction_has_left_unflushed(
+    options: PostgresOptions,
+) -> Result<()> {
+    // Nothing else may flush the WAL: a vacuum does, and so does the background writer every 15 seconds.
+    let (postgres, mut follower) = start(options, "CREATE TABLE imports (line text)").await?;
+    let client = postgres.connect().await?;
+    postgres.execute("ALTER SYSTEM SET autovacuum = off").await?;
+    postgres.execute("ALTER SYSTEM SET bgwriter_delay = '10s'").await?;
+    postgres.execute("SELECT pg_reload_conf()").await?;
+    client.batch_execute("BEGIN").await?;
+    let rounds = async {
+        for _ in 0..6 {
+            client.batch_execute("INSERT INTO imports VALUES ('x')").await?;
+            let end: i64 = client.query_one("SELECT sharedview.wal_end() - 1", &[]).await?.get(0);
+            follower.reach(Position(end as u64)).await?;
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(LIMIT, rounds).await?
 }
