@@ -79,10 +79,28 @@ impl Handle {
         other.is_some_and(|other| Handle { seal: self.seal, ..other } == self)
     }
 
-    /// Whether a client that has this window at a position can begin a larger one there, and keep its rows.
-    pub fn can_grow_into(self, larger: &Subscription, position: Position) -> bool {
-        let identity = Identity { query: larger.identity().query, ..self.identity };
-        can_go_on(larger, Handle { identity, ..self }, position)
+    /// The subscription on which a client that has this window at a position can begin the larger `shape` there, and keep
+    /// its rows. As in a resume, it stays on its own paths if the `best` were chosen or begun only later.
+    pub async fn grow_into(
+        self,
+        serve: &Serve,
+        (shape, best): (&Shape, Subscription),
+        position: Position,
+    ) -> Result<Subscription, Refusal> {
+        let identity = Identity { query: best.identity().query, ..self.identity };
+        if (best.identity(), best.incarnation()) != (identity, self.incarnation) {
+            return Err(Refusal::Refetch("shape_changed"));
+        }
+        let best_paths = best.paths();
+        let larger = choose_paths(serve, shape, best, self.paths, Received::Through(position)).await?;
+        // A 400 would stop the client for good, though the best paths may do.
+        if larger.paths() != best_paths && !larger.is_usable().await? {
+            return Err(Refusal::Refetch("unreadable"));
+        }
+        let is_chosen = larger.paths() == self.paths || position >= larger.chosen_at();
+        (is_chosen && larger.has_history_from(position))
+            .then_some(larger)
+            .ok_or(Refusal::Refetch("retention"))
     }
 
     /// A hash of all that the order of a first sync depends on.

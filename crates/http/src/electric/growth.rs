@@ -7,7 +7,7 @@ use std::num::NonZeroU32;
 
 use sv_model::Position;
 use sv_query::{Shape, Window};
-use sv_serve::{Handle, Refusal, Subscription, admit};
+use sv_serve::{Handle, Refusal, Serve, Subscription, admit};
 
 use super::request::{Continuation, Mode};
 use crate::access::rules::Grant;
@@ -66,7 +66,14 @@ impl SmallerWindow {
     }
 
     /// Orders a refetch unless the larger window is of the same history and schema, and can be read at the position.
-    pub fn check_larger(&self, larger: &Subscription) -> Result<(), Refusal> {
-        self.handle.can_grow_into(larger, self.at).then_some(()).ok_or(Refusal::Refetch("shape_changed"))
+    pub async fn larger(
+        &self,
+        serve: &Serve,
+        shape: &Shape,
+        (best, handle): (Subscription, Handle),
+    ) -> Result<(Subscription, Handle), Refusal> {
+        let larger = self.handle.grow_into(serve, (shape, best), self.at).await?;
+        let handle = Handle { paths: larger.paths(), ..handle };
+        Ok((larger, handle))
     }
 }

@@ -121,8 +121,8 @@ impl Shapes {
             Some(grant) => self.admission.meter(shape, Offset::Start, grant).await?,
             None => None,
         };
-        let respond = |larger: Subscription, handle| async move {
-            smaller.check_larger(&larger)?;
+        let respond = |best, handle| async move {
+            let (larger, handle) = smaller.larger(&self.serve, shape, (best, handle)).await?;
             let handle = sealed(continuation.holder.as_ref(), handle, smaller.at);
             let reader = self.admission.page_reader(&larger, smaller.at, grant);
             let start = PageStart::after_first(smaller.limit.get(), &reader);

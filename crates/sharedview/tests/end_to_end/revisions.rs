@@ -148,3 +148,33 @@ async fn a_subquery_is_one_value_for_as_long_as_its_key_is_unique() -> Result<()
     }
     scene.judge().await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_window_grows_from_before_a_revision() -> Result<()> {
+    let options = EngineOptions::default().flag("--statistics-interval", "1s");
+    let scene = Scene::start_with(&format!("{ISSUES}; {FILL}"), options).await?;
+    // The revision gives the first better paths, and leaves the second on its own.
+    let queries =
+        ["status = 'open' AND assignee IN (1, 2)", "assignee = 1"].map(|filter| Query::new("issues", filter));
+    let mut places = Vec::new();
+    for query in &queries {
+        let small = scene.ask("GET", query, &[("order_by", "id"), ("limit", "3"), ("offset", "-1")]).await?;
+        places.push((header(&small, "electric-handle")?, header(&small, "electric-offset")?));
+    }
+    let (old, _) = first_page(&scene, &queries[0]).await?;
+    scene.commit("CREATE INDEX ON issues (assignee); ANALYZE issues").await?;
+    revised(&scene, &queries[0], &old).await?;
+    scene.commit("DELETE FROM issues WHERE assignee IN (1, 2)").await?;
+    for (query, (handle, offset)) in queries.iter().zip(&places) {
+        let window = [("order_by", "id"), ("limit", "5")];
+        let place = [("grows_from", "3"), ("handle", handle), ("offset", offset)];
+        let grown = scene.ask("GET", query, &[&window[..], &place].concat()).await?;
+        assert_eq!(grown.status(), 200);
+        let (handle, offset) = (header(&grown, "electric-handle")?, header(&grown, "electric-offset")?);
+        assert_eq!(grown.text().await?.matches(r#""operation":"insert""#).count(), 2);
+        let place = [("handle", &*handle), ("offset", &offset), ("live", "true")];
+        let changes = scene.ask("GET", query, &[&window[..], &place].concat()).await?;
+        assert_eq!(changes.text().await?.matches(r#""operation":"delete""#).count(), 5);
+    }
+    Ok(())
+}
