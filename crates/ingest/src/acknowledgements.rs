@@ -5,7 +5,7 @@
 //! moves only to positions that the source itself has reported, and never to one just before a commit.
 //!
 //! It stays behind the source's last own commit, from which the next leader computes the [times](crate::replicated) of
-//! the replicated transactions after it.
+//! the replicated transactions after it, or else behind one whose time the source has stored.
 //!
 //! In a cluster the slot also stays behind the end of the saved log as the standbys last read it, since one of them may
 //! have to take over from there.
@@ -25,7 +25,7 @@ const READ_BY_STANDBYS: Duration = TAIL_REFRESH_INTERVAL.saturating_add(Duration
 pub struct Acknowledgements {
     /// The position of the source's last transaction, or of later progress.
     reported: Position,
-    /// What had been reported when the last local transaction began.
+    /// What had been reported when the last transaction began whose time the next leader can know by itself.
     before_last: Position,
     /// `before_last` as it was at each batch, until the log has released it.
     waiting: VecDeque<Position>,
@@ -47,6 +47,15 @@ impl Acknowledgements {
             self.before_last = self.reported;
         }
         self.progress(position);
+    }
+
+    pub fn reported(&self) -> Position {
+        self.reported
+    }
+
+    /// The source has stored the time of the transaction that began when this had been [reported](Self::reported).
+    pub fn note_kept_time(&mut self, reported: Position) {
+        self.before_last = self.before_last.max(reported);
     }
 
     pub fn progress(&mut self, position: Position) {

@@ -53,6 +53,8 @@ pub struct Leader {
     starts: Vec<IncarnationStart>,
     timekeeper: Timekeeper,
     replicated_times: ReplicatedTimes,
+    /// The storing of one of those times. If that succeeds, it gives a position to which the slot may move.
+    keeping_time: JoinSet<Option<Position>>,
     clock: Clock,
     last_local: LocalCommit,
     /// Readers may have all that is up to here from earlier leaders, if only the first part of the last transaction.
@@ -102,6 +104,7 @@ impl Leader {
             acknowledgements: Acknowledgements::new(needless, config.majority.is_some()),
             timekeeper: Timekeeper::new(saved, config.anchor_interval),
             replicated_times,
+            keeping_time: JoinSet::new(),
             clock: saved.clock,
             last_local: LocalCommit { time: saved.clock.0.unwrap_or_default(), read_at: Instant::now() },
             inherited: saved.broadcast.max(saved.anchor.position),
@@ -127,6 +130,8 @@ impl Leader {
         self.background_tasks.spawn(self.leadership.clone().commit_anchors(self.unproven.is_some()));
         if self.unproven.is_none() {
             self.start_leading().await?;
+        } else {
+            self.replicated_times.kept = self.leadership.session.kept_times().await?;
         }
         self.take(events).await?;
         let mut flush_through = self.leadership.flush_requests();
@@ -197,7 +202,11 @@ impl Leader {
                     if origin == Origin::Local {
                         self.last_local = LocalCommit { time: anchor.committed_at, read_at: Instant::now() };
                     } else {
+                        if let Origin::Replicated(Some(time)) = origin {
+                            self.last_local.time = time;
+                        }
                         self.end_incarnation_at_lapse(sent).await?;
+                        self.keep_time_if_due(sent);
                     }
                     self.begin(anchor, origin).await?;
                 }
@@ -277,6 +286,13 @@ impl Leader {
         while self.background_tasks.try_join_next().is_some() {}
         let session = self.leadership.session.clone();
         self.background_tasks.spawn(async move { _ = session.emit(None).await });
+    }
+
+    fn keep_time_if_due(&mut self, sent: Anchor) {
+        if let Some(time) = self.replicated_times.due_to_keep(sent).filter(|_| self.keeping_time.is_empty()) {
+            let (session, before) = (self.leadership.session.clone(), self.acknowledgements.reported());
+            self.keeping_time.spawn(async move { session.keep_time(time).await.ok()?.then_some(before) });
+        }
     }
 
     async fn end_incarnation_at_gap(&mut self, next: Anchor, origin: Origin) -> Result<(), StepDown> {
@@ -380,6 +396,9 @@ impl Leader {
 
     async fn publish(&mut self, batch: Batch) -> Result<(), StepDown> {
         let bytes = batch.bytes();
+        if let Some(Ok(Some(before))) = self.keeping_time.try_join_next() {
+            self.acknowledgements.note_kept_time(before);
+        }
         self.acknowledgements.note_batch();
         if let Some(unproven) = &mut self.unproven {
             unproven.batches.push(&[], &[&batch.encode()]);

@@ -4,10 +4,14 @@
 //! replicated transaction keeps its publisher's time, and has it again when it is applied after a restore. So the log gives
 //! it a time whose lowest bits are a hash of all the commits from the source's last own one on. Every leader computes the
 //! same, since the slot stays behind that commit.
+//!
+//! The backlog of an outage has no such commit, so the leader stores one of its times in the source now and then, and the
+//! slot may move up to that transaction. The time is stored later in the same history, so a restore that undoes any of the
+//! commits in its hash takes it away too.
 
 use std::time::Duration;
 
-use sv_ports::Anchor;
+use sv_ports::{Anchor, ReplicatedTime};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,10 +30,15 @@ pub enum Origin {
 #[derive(Default)]
 pub struct ReplicatedTimes {
     is_next_replicated: bool,
-    /// The times of the last local transaction, and of the last of all. They are unknown only if an earlier release left
-    /// the slot among replicated transactions, which it logged with their publisher's times.
+    /// The times of the last local transaction, and of the last of all. They are unknown before one of `kept`, or if an
+    /// earlier release left the slot among replicated transactions, which it logged with their publisher's times.
     latest: Option<(i64, i64)>,
+    /// The times that earlier leaders have stored.
+    pub kept: Vec<ReplicatedTime>,
     run_began: Option<Instant>,
+    /// Whether the leader has made a commit to end this run, and the stream has yet to come to it.
+    is_ending: bool,
+    is_keeping_due: bool,
 }
 
 impl ReplicatedTimes {
@@ -38,7 +47,14 @@ impl ReplicatedTimes {
         self.is_next_replicated = true;
         let is_due = self.run_began.take_if(|began| began.elapsed() >= LONGEST_RUN).is_some();
         self.run_began.get_or_insert_with(Instant::now);
+        self.is_keeping_due = is_due && std::mem::replace(&mut self.is_ending, true);
         is_due
+    }
+
+    /// The time of the transaction that was just taken, if the leader should store it.
+    pub fn due_to_keep(&mut self, sent: Anchor) -> Option<ReplicatedTime> {
+        let (last_local, logged) = self.latest.filter(|_| std::mem::take(&mut self.is_keeping_due))?;
+        Some(ReplicatedTime { sent, logged, last_local })
     }
 
     /// Takes the stream's next transaction, and returns it as the log has it.
@@ -46,9 +62,14 @@ impl ReplicatedTimes {
         let Anchor { position, xid, committed_at } = anchor;
         if !std::mem::take(&mut self.is_next_replicated) {
             (self.latest, self.run_began) = (Some((committed_at, committed_at)), None);
+            (self.is_ending, self.is_keeping_due) = (false, false);
             return (anchor, Origin::Local);
         }
-        if let Some((_, previous)) = &mut self.latest {
+        if self.latest.is_none() {
+            if let Some(kept) = self.kept.iter().find(|kept| kept.sent == anchor) {
+                (self.latest, anchor.committed_at) = (Some((kept.last_local, kept.logged)), kept.logged);
+            }
+        } else if let Some((_, previous)) = &mut self.latest {
             let own =
                 xxh3_64([position.0, xid.into(), committed_at as u64].map(u64::to_le_bytes).as_flattened());
             // With a sum, two histories that differ never come to agree through transactions that they share.

@@ -39,8 +39,8 @@ pub use room::{Reserved, Reserving, Room};
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use single_flight::{SharedReading, SingleFlight};
 pub use source::{
-    CatalogEvent, HeldStream, IncarnationStart, KeysToRead, Kinship, OpenedSource, RestartRecord, Rewritten,
-    SortedChanges, Source, SourceEvent, SourceServer, SourceSession, database_of,
+    CatalogEvent, HeldStream, IncarnationStart, KeysToRead, Kinship, OpenedSource, ReplicatedTime,
+    RestartRecord, Rewritten, SortedChanges, Source, SourceEvent, SourceServer, SourceSession, database_of,
 };
 pub use store::{CommitsRead, Read, Store, StoreError};
 pub use sv_model::{Cursor, Item, Page, Priority, Want};

@@ -244,6 +244,17 @@ pub trait SourceSession: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Stores the time in the source's present history, at least until the slot has passed its transaction. Returns whether
+    /// it did, and every standby that could be promoted has it.
+    async fn keep_time(&self, _: ReplicatedTime) -> Result<bool, IngestError> {
+        Ok(false)
+    }
+
+    /// What any session has given to [`SourceSession::keep_time`].
+    async fn kept_times(&self) -> Result<Vec<ReplicatedTime>, IngestError> {
+        Ok(Vec::new())
+    }
+
     /// [`Ingest::describe`](crate::Ingest::describe).
     async fn describe(&self, _: TableName) -> Result<Table, IngestError> {
         Err(IngestError::no_descriptions())
@@ -303,3 +314,13 @@ pub trait SourceSession: Send + Sync + 'static {
 /// Names the groups of a read. The source calls it only when it has a connection, so that everybody who has asked
 /// by then can share the read. It fails if nobody wants the rows any more.
 pub type KeysToRead<'a> = Box<dyn FnOnce() -> Result<Vec<Key>, Outage> + Send + 'a>;
+
+/// The time that the log gives a replicated transaction, which depends on the commits before it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicatedTime {
+    /// The transaction with its publisher's time.
+    pub sent: Anchor,
+    pub logged: i64,
+    /// The time of the source's last own commit before it.
+    pub last_local: i64,
+}

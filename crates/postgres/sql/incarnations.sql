@@ -90,3 +90,14 @@ BEGIN
   INSERT INTO @name@.lives VALUES (follows, name, of_epoch, @name@.head());
   RETURN name;
 END $$;
+
+-- Keeps a `sv_ports::ReplicatedTime` in `facts`, where the decoder takes it for another history's event, and forgets those that
+-- the slot has passed. A transaction beyond the WAL's end is one that a restore has undone. The slot will rely on this commit.
+CREATE OR REPLACE FUNCTION @name@.keep_time(slot text, walsender int, kept json) RETURNS bool LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.require_slot(slot, walsender);
+  DELETE FROM @name@.facts WHERE CASE WHEN history = 'times' THEN (message #>> '{sent,position}')::int8
+    < (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = slot) END;
+  INSERT INTO @name@.facts SELECT 'times', kept WHERE (kept #>> '{sent,position}')::int8 <= @name@.head();
+  RETURN FOUND;
+END $$;

@@ -15,8 +15,8 @@ use sv_model::{
     TableName,
 };
 use sv_ports::{
-    CatalogEvent, Fill, IngestError, KeysToRead, Outage, Priority, RestartRecord, SavedLog, SourceHealth,
-    SourceSession, SourceSnapshot,
+    CatalogEvent, Fill, IngestError, KeysToRead, Outage, Priority, ReplicatedTime, RestartRecord, SavedLog,
+    SourceHealth, SourceSession, SourceSnapshot,
 };
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
@@ -388,7 +388,7 @@ impl SourceSession for Session {
         Ok(self.0.call(Priority::Move, sql, &[]).await?)
     }
 
-    /// This is the one row that stays in `facts`. The decoder ignores it, as another history's. A table of its own
+    /// This row stays in `facts`. The decoder ignores it, as another history's. A table of its own
     /// would stop every subscriber to a publication `FOR ALL TABLES` at the upgrade.
     async fn keep_shapes(&self, versions: &[Arc<ShapesVersion>]) -> Result<(), IngestError> {
         let sql = "WITH former AS (DELETE FROM @name@.facts WHERE history = 'shapes') \
@@ -398,6 +398,19 @@ impl SourceSession for Session {
             .0
             .call(Priority::Move, sql, &[&in_ascii(&serde_json::json!(versions)), slot, walsender])
             .await?)
+    }
+
+    async fn keep_time(&self, time: ReplicatedTime) -> Result<bool, IngestError> {
+        let AcquiredSlot { slot, walsender, .. } = &self.0.acquired;
+        let (sql, time) = ("SELECT @name@.keep_time($1, $2, $3)", serde_json::json!(time).to_string());
+        let is_kept = self.0.call(Priority::Move, sql, &[slot, walsender, &time]).await?;
+        promotion::wait_for_standbys(&self.0, self.head().await?).await?;
+        Ok(is_kept)
+    }
+
+    async fn kept_times(&self) -> Result<Vec<ReplicatedTime>, IngestError> {
+        let sql = "SELECT coalesce(json_agg(message), '[]') FROM @name@.facts WHERE history = 'times'";
+        Ok(self.0.call(Priority::Move, sql, &[]).await?)
     }
 
     async fn describe(&self, table: TableName) -> Result<Table, IngestError> {

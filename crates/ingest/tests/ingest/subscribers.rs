@@ -193,8 +193,7 @@ async fn the_clock_goes_on_under_a_leader_that_is_only_behind() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the slot has not moved")]
-async fn known_issue_the_slot_moves_while_a_backlog_of_replicated_transactions_is_read() {
+async fn the_slot_moves_while_a_backlog_of_replicated_transactions_is_read() {
     let (world, leader, reader) = World::running(config()).await;
     drop(leader);
     let applied = Vec::from_iter((0..2000).map(|_| world.database.apply(seconds(5), [])));
@@ -204,6 +203,52 @@ async fn known_issue_the_slot_moves_while_a_backlog_of_replicated_transactions_i
         reader.reach(*position).await;
     }
     assert!(world.database.state().slot > applied[0], "the slot has not moved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaders_that_take_turns_within_a_backlog_give_it_the_times_that_one_would() {
+    let times_with = async |turn: usize| {
+        let (world, leader, reader) = World::running(config()).await;
+        reader.reach(use_clock(&world, &*leader).await).await;
+        drop(leader);
+        let applied = Vec::from_iter((0..6000).map(|_| world.database.apply(seconds(5), [])));
+        world.database.set(|state| state.stream_delay = millis(100));
+        for part in applied.chunks(turn) {
+            let _leader = world.ingester();
+            for position in part {
+                reader.reach(*position).await;
+            }
+            assert!(world.database.state().slot > part[0], "the slot has not moved");
+        }
+        let seen = reader.seen();
+        assert_eq!(seen.starts.len(), 1);
+        let backlog = seen.transactions.iter().filter(|it| applied.binary_search(&it.position).is_ok());
+        Vec::from_iter(backlog.map(|it| it.committed_at))
+    };
+    assert!(times_with(1500).await == times_with(6000).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_is_noticed_although_the_slot_has_moved_into_a_backlog_that_is_applied_again_alike() {
+    let (world, leader, reader) = World::running(config()).await;
+    drop(leader);
+    let backup = world.database.state().clone();
+    let future = |time| {
+        let first = world.database.apply(millis(time), []);
+        (first, (0..2000).map(|_| world.database.apply(seconds(5), [])).collect::<Vec<_>>())
+    };
+    let (first, applied) = future(1);
+    world.database.set(|state| state.stream_delay = millis(100));
+    let leader = world.ingester();
+    for position in &applied[..1500] {
+        reader.reach(*position).await;
+    }
+    assert!(world.database.state().slot > first);
+    drop(leader);
+    world.database.restore(backup);
+    assert_eq!(future(2).1, applied);
+    let _leader = world.ingester();
+    reader.until(|seen| seen.starts.len() == 2).await;
 }
 
 #[tokio::test(start_paused = true)]

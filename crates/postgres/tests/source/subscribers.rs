@@ -2,17 +2,18 @@
 //! stops at a table that it lacks. In the engine's own database, a subscription finds rows by a table's replica identity.
 
 use anyhow::Result;
-use sv_model::Catalog;
-use sv_ports::Source;
+use sv_model::{Catalog, Position};
+use sv_ports::{Anchor, ReplicatedTime, Source};
 use sv_postgres::{Describer, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, ROLES, Role, name, refusal, set_up, source_config, until};
+use crate::follower::{Follower, ROLES, Role, name, refusal, set_up, source_config, start, until};
 
 on_each_version!(
     the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts,
     a_table_keeps_the_identity_by_which_a_subscription_finds_its_rows,
     a_later_subscription_gets_that_identity_back,
+    a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it,
 );
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY)";
@@ -140,4 +141,29 @@ async fn await_departures(mut follower: Follower) -> Result<Follower> {
         follower.next_news().await?;
     }
     Ok(follower)
+}
+
+async fn a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) = start(options, "").await?;
+    let mut times = Vec::new();
+    for logged in 0..3 {
+        follower.news().await?;
+        let sent = Anchor { position: follower.position, xid: 7, committed_at: 8 };
+        times.push(ReplicatedTime { sent, logged, last_local: 9 });
+        if logged == 2 {
+            follower.acknowledge(&postgres, times[0].sent.position).await?;
+        }
+        assert!(follower.opened.session.keep_time(times[logged as usize]).await?);
+    }
+    let undone = Anchor { position: Position(1 << 60), ..times[0].sent };
+    assert!(!follower.opened.session.keep_time(ReplicatedTime { sent: undone, ..times[0] }).await?);
+    assert_eq!(follower.news().await?, [""; 0]);
+    follower.stop(&postgres).await?;
+    let follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    let mut kept = follower.opened.session.kept_times().await?;
+    kept.sort_by_key(|it| it.logged);
+    assert_eq!(kept, times[1..]);
+    Ok(())
 }
