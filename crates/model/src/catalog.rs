@@ -148,6 +148,12 @@ impl Table {
                 continue;
             };
             (column.schema_version, column.altered_at) = (earlier.schema_version, earlier.altered_at);
+            column.appended_labels = match (&column.ty.kind, &earlier.ty.kind) {
+                (TypeKind::Enum(new), TypeKind::Enum(old)) if new.starts_with(old) => {
+                    earlier.appended_labels + (new.len() - old.len())
+                }
+                _ => 0,
+            };
             if has_same_key {
                 column.revisions.clone_from(&earlier.revisions);
                 (column.indexed, column.distinct) = (earlier.indexed, earlier.distinct);
@@ -200,6 +206,10 @@ pub struct Column {
     /// after it, and Postgres may then stream the column's old text.
     #[serde(default)]
     pub altered_at: Position,
+    /// How many of its enum's labels have been added at the end since a label last moved, and so changed no other's rank.
+    /// Zero is always safe, and is what a leader leaves that does not know of this.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub appended_labels: usize,
     /// The latest changes of the column's [statistics](crate::ColumnStatistics), oldest first.
     #[serde(default)]
     pub revisions: Vec<Revision>,
@@ -219,6 +229,10 @@ pub struct Column {
     pub hints: Hints,
     #[serde(flatten)]
     pub unknown: UnknownFields,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// More of what the planner knows about a column. Like [`Column::indexed`], it affects cost and never an answer.

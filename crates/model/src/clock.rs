@@ -47,6 +47,7 @@ impl Clock {
             collation: Collation::libc("C"),
             schema_version: Position::default(),
             altered_at: Position::default(),
+            appended_labels: 0,
             revisions: Vec::new(),
             unavailable: None,
             is_omitted: false,

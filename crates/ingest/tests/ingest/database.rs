@@ -38,6 +38,7 @@ pub fn column(slot: Slot) -> Column {
         collation: Collation::libc("C"),
         schema_version: Position(0),
         altered_at: Position::default(),
+        appended_labels: 0,
         hints: Default::default(),
         revisions: Vec::new(),
         unavailable: None,
@@ -94,6 +95,7 @@ pub struct State {
     pub head: Position,
     pub slot: Position,
     pub starts: Vec<(Epoch, IncarnationStart)>,
+    pub kept_times: Vec<ReplicatedTime>,
     /// How far the streams of leaders in office have come, and which of the openings the last one was.
     pub broadcast_limit: Position,
     pub recorder: Option<(u64, usize)>,
@@ -359,6 +361,19 @@ impl SourceSession for Session {
             return Err(Outage::Source("the connection was reset".into()).into());
         }
         Ok(())
+    }
+
+    async fn keep_time(&self, time: ReplicatedTime) -> Result<bool, IngestError> {
+        self.emit(None).await?;
+        self.connection.database.set(|state| {
+            state.kept_times.retain(|kept| kept.sent.position > state.slot);
+            state.kept_times.push(time);
+        });
+        Ok(true)
+    }
+
+    async fn kept_times(&self) -> Result<Vec<ReplicatedTime>, IngestError> {
+        Ok(self.connection.database.state().kept_times.clone())
     }
 
     async fn head(&self) -> Result<Position, IngestError> {

@@ -72,6 +72,13 @@ impl Formula {
         }
     }
 
+    pub fn ranked_labels(&mut self) -> impl Iterator<Item = &mut Vec<String>> {
+        operators(&mut self.expr).into_iter().filter_map(|(op, _)| match op {
+            Op::Call(Function::Rank(labels)) => Some(labels),
+            _ => None,
+        })
+    }
+
     pub fn text_orders(&mut self) -> impl Iterator<Item = &mut TextOrder> {
         operators(&mut self.expr).into_iter().filter_map(|(op, _)| match op {
             Op::Compare(_, order)

@@ -10,7 +10,7 @@ mod formula;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_expr::Op;
-use sv_model::{EvalError, Key, Order, Row, Slot, SortKey};
+use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType, Table, TypeKind};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
@@ -185,10 +185,30 @@ impl Aggregate {
         (formulas, orders)
     }
 
-    /// The aggregate as it goes into a handle. That changes when an enum gains a label only if the enum is grouped by, or is
-    /// in a `min` or a `max`. Clients keep the sort keys of those values, which are the labels' ranks.
-    fn as_in_handle(&self) -> Aggregate {
+    /// The aggregate as it goes into a format. It lacks the labels that were added at the end of an enum, which leave every
+    /// sort key as it was.
+    fn as_in_format(&self, table: &Table) -> Aggregate {
+        let columns = || self.reads.iter().filter_map(|slot| table.column(*slot));
+        let forget_appended = |labels: &mut Vec<String>| {
+            let alike = columns().filter(|it| matches!(&it.ty.kind, TypeKind::Enum(own) if own == labels));
+            let appended = alike.map(|column| column.appended_labels).min().unwrap_or(0);
+            labels.truncate(labels.len().saturating_sub(appended));
+        };
         let mut aggregate = Aggregate { spare: 0, ..self.clone() };
+        let (formulas, orders) = aggregate.parts();
+        formulas.into_iter().flat_map(Formula::ranked_labels).for_each(forget_appended);
+        for column in orders.into_iter().flat_map(|order| &mut order.columns) {
+            if let SortType::Enum(labels) = &mut column.ty {
+                forget_appended(labels);
+            }
+        }
+        aggregate
+    }
+
+    /// The same for a handle. That changes when an enum's ranks move only if the enum is grouped by, or is in a `min` or a
+    /// `max`. Clients keep the sort keys of those values, which are the labels' ranks.
+    fn as_in_handle(&self, table: &Table) -> Aggregate {
+        let mut aggregate = self.as_in_format(table);
         aggregate.parts().0.into_iter().for_each(Formula::forget_ranks);
         aggregate
     }
@@ -210,7 +230,7 @@ impl Plan {
     /// Its `columns` must include those that the aggregate reads, since an update that changes none of them has no event.
     pub(crate) fn aggregated(mut self, aggregate: Option<Aggregate>) -> Plan {
         let Some(aggregate) = aggregate else { return self };
-        let in_handle = aggregate.as_in_handle();
+        let in_handle = aggregate.as_in_handle(&self.table);
         self.version = digest(&(self.version, &in_handle));
         // Earlier builds added an infinite interval up as a finite one, and the new version makes their clients refetch.
         let mut sums = aggregate.measures.iter().filter(|it| it.order.is_none()).flat_map(|it| &it.argument);
@@ -218,7 +238,7 @@ impl Plan {
             self.version = digest(&self.version);
         }
         self.unlabelled_digest = digest(&(self.unlabelled_digest, &in_handle));
-        self.format = digest(&(self.format, Aggregate { spare: 0, ..aggregate.clone() }, SortKey::VERSION));
+        self.format = digest(&(self.format, aggregate.as_in_format(&self.table), SortKey::VERSION));
         self.digest = digest(&(self.digest, &aggregate));
         self.aggregate = Some(Box::new(aggregate));
         self

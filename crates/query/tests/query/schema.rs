@@ -55,6 +55,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             collation: Collation::libc("C.UTF-8"),
             schema_version: Position(1),
             altered_at: Position::default(),
+            appended_labels: 0,
             hints: Default::default(),
             revisions: Vec::new(),
             unavailable: None,

@@ -182,18 +182,32 @@ async fn a_list_that_an_array_of_a_domain_would_round_or_trim_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the groups refetch")]
-async fn known_issue_a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch() {
-    let sql =
-        "CREATE TYPE severity AS ENUM ('high'); CREATE TABLE alerts (id int PRIMARY KEY, severity severity)";
-    let (world, query) = (World::new(sql, &[]).await, "table=alerts&group_by=severity");
-    let first = world.shape(&format!("{query}&offset=-1")).await;
-    world.sql("ALTER TYPE severity ADD VALUE 'low'").await;
-    world.sql("INSERT INTO alerts VALUES (1, 'low')").await;
-    let answered = async || {
-        let page = world.poll(query, &first).await;
-        ensure!(page.status != 503, "{page:?}");
-        Ok(page.status)
-    };
-    assert_ne!(eventually("an answer", PATIENCE, answered).await.unwrap(), 409, "the groups refetch");
+async fn a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch() {
+    let sql = "CREATE TYPE severity AS ENUM ('medium'); CREATE TABLE alerts (id int PRIMARY KEY, severity severity);
+        INSERT INTO alerts VALUES (1, 'medium')";
+    let world = World::new(sql, &[]).await;
+    let select = encoded("count(*) FILTER (WHERE severity > 'medium') AS later, max(severity) AS most");
+    let query = format!("table=alerts&group_by=severity&select={select}");
+    let sort_key = |page: &Page| page.messages()[0]["headers"]["sort_key"].as_str().unwrap().to_owned();
+    let mut page = world.shape(&format!("{query}&offset=-1")).await;
+    // The last label comes after those that the handle has, but moves one that the client has.
+    for (id, label, place, status) in
+        [(2, "low", "", 200), (3, "least", "", 200), (4, "minor", "BEFORE 'least'", 409)]
+    {
+        world.sql(&format!("ALTER TYPE severity ADD VALUE '{label}' {place}")).await;
+        world.sql(&format!("INSERT INTO alerts VALUES ({id}, '{label}')")).await;
+        let answered = async || {
+            let next = world.poll(&query, &page).await;
+            ensure!(next.status == 409 || next.status == 200 && next.text().contains(label), "{next:?}");
+            Ok(next)
+        };
+        let next = eventually("an answer", PATIENCE, answered).await.unwrap();
+        assert_eq!(next.status, status, "{label}");
+        if status == 200 {
+            // Our client refetches if the name before the dot changes.
+            let [old, new] = [&page, &next].map(sort_key);
+            assert!(old < new && old.split('.').next() == new.split('.').next(), "{old} and {new}");
+        }
+        page = next;
+    }
 }

@@ -79,6 +79,7 @@ fn table(id: TableId) -> Arc<Table> {
         collation: Collation::libc("C"),
         schema_version: START,
         altered_at: Position::default(),
+        appended_labels: 0,
         hints: Default::default(),
         revisions: Vec::new(),
         unavailable: None,

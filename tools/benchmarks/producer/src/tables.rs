@@ -128,6 +128,7 @@ pub fn describe(load @ Load { world, .. }: &Load, name: &TableName) -> Option<Ta
             collation: Collation::libc("C"),
             schema_version: Position(0),
             altered_at: Position::default(),
+            appended_labels: 0,
             revisions: Vec::new(),
             unavailable: None,
             is_omitted: false,

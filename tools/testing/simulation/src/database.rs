@@ -398,6 +398,7 @@ pub fn describe(table: usize, state: &State) -> Table {
         collation,
         schema_version,
         altered_at: schema_version,
+        appended_labels: 0,
         is_omitted: false,
         hints: Hints {
             operators: vec![">=".into()],
