@@ -291,7 +291,11 @@ impl Leader {
     fn keep_time_if_due(&mut self, sent: Anchor) {
         if let Some(time) = self.replicated_times.due_to_keep(sent).filter(|_| self.keeping_time.is_empty()) {
             let (session, before) = (self.leadership.session.clone(), self.acknowledgements.reported());
-            self.keeping_time.spawn(async move { session.keep_time(time).await.ok()?.then_some(before) });
+            self.keeping_time.spawn(async move {
+                let warn =
+                    |error: &_| tracing::warn!(%error, "cannot store a time, so the slot cannot move on");
+                session.keep_time(time).await.inspect_err(warn).ok()?.then_some(before)
+            });
         }
     }
 

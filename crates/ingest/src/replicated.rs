@@ -11,6 +11,7 @@
 
 use std::time::Duration;
 
+use sv_model::Position;
 use sv_ports::{Anchor, ReplicatedTime};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
@@ -19,6 +20,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const HASH_RANGE: i64 = 1 << 18;
 /// The next leader reads a run of replicated transactions again, so a commit of the leader's ends one after this long.
 const LONGEST_RUN: Duration = Duration::from_secs(1);
+/// A time is stored if such a commit does not end the run soon, and in any case after this much of the source's log.
+const KEEPING_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
@@ -39,6 +42,8 @@ pub struct ReplicatedTimes {
     /// Whether the leader has made a commit to end this run, and the stream has yet to come to it.
     is_ending: bool,
     is_keeping_due: bool,
+    /// The last transaction that was local, or whose time was due to be stored.
+    marked: Position,
 }
 
 impl ReplicatedTimes {
@@ -53,7 +58,9 @@ impl ReplicatedTimes {
 
     /// The time of the transaction that was just taken, if the leader should store it.
     pub fn due_to_keep(&mut self, sent: Anchor) -> Option<ReplicatedTime> {
-        let (last_local, logged) = self.latest.filter(|_| std::mem::take(&mut self.is_keeping_due))?;
+        let is_due = self.is_keeping_due || sent.position.0 >= self.marked.0 + KEEPING_BYTES;
+        let (last_local, logged) = self.latest.filter(|_| is_due)?;
+        self.marked = sent.position;
         Some(ReplicatedTime { sent, logged, last_local })
     }
 
@@ -62,7 +69,7 @@ impl ReplicatedTimes {
         let Anchor { position, xid, committed_at } = anchor;
         if !std::mem::take(&mut self.is_next_replicated) {
             (self.latest, self.run_began) = (Some((committed_at, committed_at)), None);
-            (self.is_ending, self.is_keeping_due) = (false, false);
+            (self.is_ending, self.marked) = (false, position);
             return (anchor, Origin::Local);
         }
         if self.latest.is_none() {

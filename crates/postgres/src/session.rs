@@ -402,7 +402,8 @@ impl SourceSession for Session {
 
     async fn keep_time(&self, time: ReplicatedTime) -> Result<bool, IngestError> {
         let AcquiredSlot { slot, walsender, .. } = &self.0.acquired;
-        let (sql, time) = ("SELECT @name@.keep_time($1, $2, $3)", serde_json::json!(time).to_string());
+        let (sql, time) =
+            ("SELECT to_json(@name@.keep_time($1, $2, $3))", serde_json::json!(time).to_string());
         let is_kept = self.0.call(Priority::Move, sql, &[slot, walsender, &time]).await?;
         promotion::wait_for_standbys(&self.0, self.head().await?).await?;
         Ok(is_kept)
