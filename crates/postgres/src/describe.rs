@@ -22,6 +22,13 @@ const DESCRIBE: &str = "SELECT coalesce((
     SELECT min(format(': for %I, include the double quotes', relname)) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname = $1::text AND lower(relname) = $2::text))))";
 
+/// Whether the engine's `key_choices` can be read. Reading a relation can run its owner's code, so that role must have our rights.
+const HAS_KEY_CHOICES: &str = "SELECT to_json(count(*) > 0) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE nspname = '@name@' AND relname = 'key_choices' AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')
+      AND pg_has_role(relowner, current_user, 'USAGE') AND pg_has_role(nspowner, current_user, 'USAGE')";
+const NO_KEY_CHOICES: &str = "(SELECT * FROM json_to_recordset('[]')
+    none_yet(rank int, relation oid, key_numbers int2[], schema_name name, table_name name, key_names name[]))";
+
 /// The table, or why it cannot be synced. The engine's functions are in the schema `functions`.
 pub async fn table(
     connection: &mut Connection,
@@ -47,6 +54,9 @@ impl Describer {
         .replace("@former_identities@", FORMER_IDENTITIES);
         let functions = schema[schema.find(FUNCTION).unwrap_or_default()..].replace("@name@.", "pg_temp.");
         let mut connection = target.connect().await?;
+        let has_choices = connection.json(&target.sql(HAS_KEY_CHOICES), &[]).await?;
+        let choices = if has_choices { "@name@.key_choices" } else { NO_KEY_CHOICES };
+        let functions = functions.replace("pg_temp.key_choices", choices);
         let begin = "BEGIN; SET LOCAL check_function_bodies = off";
         connection.script(&target.sql(&format!("{begin}; {functions}"))).await?;
         Ok(Describer(connection))

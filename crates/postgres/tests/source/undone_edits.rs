@@ -92,3 +92,17 @@ async fn known_issue_a_mark_for_cluster_that_is_taken_back_costs_no_refetch() {
     postgres.execute("CLUSTER t USING t_pkey; ALTER TABLE t SET WITHOUT CLUSTER").await.unwrap();
     assert_eq!(follower.news().await.unwrap(), [""; 0], "its clients refetch");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the duplicate was passed on")]
+async fn known_issue_a_first_mark_for_cluster_hides_no_load_with_the_index_off() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
+    let (postgres, mut follower) = start(PostgresOptions::default(), schema).await.unwrap();
+    follower.join("t").await.unwrap();
+    postgres.execute("CREATE INDEX ON t (n)").await.unwrap();
+    follower.news().await.unwrap();
+    let (off, on) = (switch("t", false), switch("t", true));
+    let load = "INSERT INTO t VALUES (1, 2); DELETE FROM t WHERE n + 0 = 2";
+    postgres.execute(&format!("{off}; {load}; {on}; CLUSTER t USING t_pkey")).await.unwrap();
+    assert_eq!(follower.news().await.unwrap()[0], "left", "the duplicate was passed on");
+}

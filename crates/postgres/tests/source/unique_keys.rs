@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use sv_model::Catalog;
+use sv_postgres::Describer;
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::covered_up::join_until_it_stays;
 use crate::follower::{
-    Follower, POLLS_CATALOG, ROLES, Role, is_end_of_history, name, refusal, set_up, start,
+    Follower, POLLS_CATALOG, ROLES, Role, is_end_of_history, name, refusal, set_up, source_config, start,
 };
 
 on_each_version!(
@@ -16,6 +17,7 @@ on_each_version!(
     no_change_of_the_index_lets_a_duplicate_through,
     a_harmless_command_on_a_column_of_the_key_costs_no_refetch,
     nor_does_one_before_a_crash,
+    nor_does_the_upgrade_from_versions_with_columns,
     nulls_that_come_and_go_in_one_transaction_are_noticed,
     the_key_stays_when_its_index_is_rebuilt
 );
@@ -207,6 +209,28 @@ async fn nor_does_one_before_a_crash(options: PostgresOptions) -> Result<()> {
     Ok(())
 }
 
+/// With event triggers every table joins again at an upgrade.
+async fn nor_does_the_upgrade_from_versions_with_columns(options: PostgresOptions) -> Result<()> {
+    let as_released = "COMMENT ON SCHEMA sharedview IS 'Installed by sharedview: version 35, checksum 0';
+        UPDATE sharedview.followed SET key_index = old,
+            row_versions = jsonb_set(row_versions, '{table,2}', to_jsonb(replace(row_versions #>> '{table,2}', key_index, old)))
+        FROM (SELECT concat_ws(' ', indexrelid, xmin, ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = indrelid AND attnum IN (1, 2)))
+            FROM pg_index WHERE indrelid = 't'::regclass) it(old)";
+    let postgres = Postgres::start_with(options).await?;
+    let url = set_up(&postgres, Role::Owner, &TABLE.replace('#', "t")).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    follower.join("t").await?;
+    follower.acknowledge(&postgres, follower.position).await?;
+    let catalog = follower.catalog.clone();
+    let identity = follower.stop(&postgres).await?;
+    postgres.execute(as_released).await?;
+    let mut follower = Follower::open(&url, catalog).await?;
+    postgres.execute(&OTHER_ROW.replace('#', "t")).await?;
+    assert_eq!(follower.news().await?, ["> 2|2|2"]);
+    assert_eq!(follower.opened.identity, identity);
+    Ok(())
+}
+
 /// Each is alone in its database, since a migration that no trigger sees may end the history.
 async fn nulls_that_come_and_go_in_one_transaction_are_noticed(options: PostgresOptions) -> Result<()> {
     let announced =
@@ -238,7 +262,13 @@ async fn nulls_that_come_and_go_in_one_transaction_are_noticed(options: Postgres
 
 async fn the_key_stays_when_its_index_is_rebuilt(options: PostgresOptions) -> Result<()> {
     let schema = "CREATE TABLE t (gone int, token text NOT NULL, id int NOT NULL); CREATE UNIQUE INDEX by_id ON t (id)";
-    let (postgres, mut follower) = start(options, schema).await?;
+    let postgres = Postgres::start_with(options).await?;
+    postgres.execute(schema).await?;
+    let described_key = async || -> Result<_> {
+        Ok(Describer::open(&source_config(postgres.url())).await?.table(&name("t")).await?.primary_key)
+    };
+    assert_eq!(described_key().await?, [2], "the engine is not installed yet");
+    let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
     follower.join("t").await?;
     // The last is how a dump's restore makes a table, with other numbers for its columns.
     let restore = "DROP TABLE t; CREATE TABLE t (token text NOT NULL UNIQUE, code int NOT NULL UNIQUE)";
@@ -255,6 +285,7 @@ async fn the_key_stays_when_its_index_is_rebuilt(options: PostgresOptions) -> Re
         join_until_it_stays(&mut follower, "t").await?;
         let table = follower.table("t");
         assert_eq!(table.primary_key, [table.column_named(key).unwrap().slot], "{sql}");
+        assert_eq!(described_key().await?, table.primary_key, "{sql}");
     }
     Ok(())
 }
