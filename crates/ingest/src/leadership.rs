@@ -13,8 +13,8 @@ use futures::future::join;
 use parking_lot::Mutex;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{
-    Arrangement, ArrangementId, Catalog, Clock, ColumnId, ColumnStatistics, Epoch, Position, SourceHistory,
-    Table, TableId, TableName,
+    Arrangement, ArrangementId, Catalog, Clock, ColumnId, ColumnStatistics, Epoch, Position, Slot,
+    SourceHistory, Table, TableId, TableName,
 };
 use sv_ports::{
     CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceServer, SourceSession,
@@ -76,6 +76,7 @@ pub struct Leadership {
     pub(crate) published: watch::Receiver<Published>,
     flush_through: watch::Sender<Position>,
     joins: SingleFlight<TableName, Result<Position, IngestError>>,
+    key_revisions: SingleFlight<TableId, Result<Position, IngestError>>,
     joining: Semaphore,
     arrangings: SingleFlight<Vec<Arrangement>, Result<Position, IngestError>>,
     deletions: SingleFlight<(TableId, u64), Result<Option<Position>, IngestError>>,
@@ -105,6 +106,7 @@ impl Leadership {
             ticks: Mutex::default(),
             flush_through: watch::Sender::default(),
             joins: SingleFlight::default(),
+            key_revisions: SingleFlight::default(),
             joining: Semaphore::new(JOINS_PER_TURN),
             arrangings: SingleFlight::default(),
             deletions: SingleFlight::default(),
@@ -201,8 +203,11 @@ impl Leadership {
     }
 
     pub async fn join(self: Arc<Self>, name: TableName) -> Result<Position, IngestError> {
-        if self.catalog().table_named(&name).is_some() {
-            return self.until(|_| true).await;
+        if let Some(table) = self.catalog().table_named(&name) {
+            return self
+                .key_revisions
+                .share(table.id, self.clone().revise_unique_keys(table.clone()))
+                .await?;
         }
         let leadership = self.clone();
         let key = name.clone();
@@ -217,6 +222,22 @@ impl Leadership {
             leadership.until_joined(&name).await
         };
         self.joins.share(key, work).await?
+    }
+
+    /// Does not wait for the next round of [`Leadership::revise_statistics`], since unique keys decide what is refused.
+    async fn revise_unique_keys(self: Arc<Self>, table: Arc<Table>) -> Result<Position, IngestError> {
+        let turn = self.joining.acquire().await;
+        let mut revised = self.while_leading(self.revisions_of(&table).map(Ok)).await?;
+        drop(turn);
+        revised.retain(|(_, slot, new)| {
+            table.column(*slot).is_some_and(|old| old.hints.unique_keys != new.hints.unique_keys)
+        });
+        if revised.is_empty() {
+            return self.until(|_| true).await;
+        }
+        self.while_leading(self.session.emit(Some(CatalogEvent::Revised(revised)))).await?;
+        let head = self.clone().head().await?;
+        self.until(|published| published.frontier >= head).await
     }
 
     /// Waits for a join that has committed. A migration can undo it before it is ever seen in the catalog.
@@ -488,15 +509,8 @@ impl Leadership {
         loop {
             sleep(self.config.statistics_interval).await;
             let mut revised = Vec::new();
-            for table in self.catalog().tables.values().filter(|table| table.id != Clock::TABLE) {
-                let found = self.session.statistics(table.id).await;
-                let found = found.inspect_err(
-                    |error| tracing::info!(table = %table.name, %error, "cannot read statistics"),
-                );
-                revised.extend(found.iter().flatten().filter_map(|found| {
-                    let column = table.column(found.slot).filter(|column| column.ty.oid == found.ty.oid)?;
-                    Some((table.id, column.slot, ColumnStatistics::revised(column, found)?))
-                }));
+            for table in self.catalog().tables.values() {
+                revised.extend(self.revisions_of(table).await);
             }
             let columns = revised.len();
             if columns > 0 && self.session.emit(Some(CatalogEvent::Revised(revised))).await.is_ok() {
@@ -504,6 +518,19 @@ impl Leadership {
                 metrics::counter!("sharedview_statistics_revisions_total").increment(1);
             }
         }
+    }
+
+    async fn revisions_of(&self, table: &Table) -> Vec<(TableId, Slot, ColumnStatistics)> {
+        if table.id == Clock::TABLE {
+            return Vec::new();
+        }
+        let found = self.session.statistics(table.id).await;
+        let found =
+            found.inspect_err(|error| tracing::info!(table = %table.name, %error, "cannot read statistics"));
+        Vec::from_iter(found.iter().flatten().filter_map(|found| {
+            let column = table.column(found.slot).filter(|column| column.ty.oid == found.ty.oid)?;
+            Some((table.id, column.slot, ColumnStatistics::revised(column, found)?))
+        }))
     }
 
     fn unused(&self) -> Vec<ArrangementId> {

@@ -77,6 +77,7 @@ pub struct SourceSnapshot {
 /// The calls that change the catalog are idempotent. Each returns a position at which the change is in the catalog.
 #[async_trait]
 pub trait Ingest: Send + Sync + 'static {
+    /// For a table that has joined already, it brings the unique keys up to date.
     async fn join(&self, table: TableName) -> Result<Position, IngestError>;
 
     /// Begins those of the arrangements that have not begun, and records that all of them are still in use.

@@ -135,6 +135,13 @@ pub struct QueryError {
 }
 
 impl QueryError {
+    /// These words are in each refusal that a unique index could lift.
+    pub(crate) const SEVERAL_ROWS: &str = "several rows";
+
+    pub fn may_lack_unique_key(&self) -> bool {
+        self.message.contains(QueryError::SEVERAL_ROWS)
+    }
+
     /// Returns a function that blames a message on one request parameter.
     pub(crate) fn about(parameter: &'static str) -> impl Fn(String) -> QueryError {
         // The message may quote the client's text. It is cut short, so that a client cannot fill a log with

@@ -162,7 +162,8 @@ pub(crate) fn plan(
             bind(link, outer.of_relation(link.parent), &plan).map_err(|error| invalid(link, error))?;
         if link.is_one && plan.limit(&params) != Some(1) && !is_unique(&plan.table, &by) {
             let advice = "add a unique index, give it an `order_by`, or take out `one = true`";
-            return Err(invalid(link, format!("several rows of {} may match: {advice}", plan.table.name)));
+            let (rows, table) = (QueryError::SEVERAL_ROWS, &plan.table.name);
+            return Err(invalid(link, format!("{rows} of {table} may match: {advice}")));
         }
         let of_parent = link.parent.checked_sub(1).map_or(&own_params, |index| &constants[index]);
         let sides = [(outer.of_relation(link.parent), of_parent), (&plan, &params)];

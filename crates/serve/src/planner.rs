@@ -265,7 +265,13 @@ impl Planner {
         if let Some(position) = joined.into_iter().max() {
             return self.node.pass(epoch, position).await.map(|()| None);
         }
-        match self.plan_or_arrange(parsed, unreadable, epoch, catalog).await {
+        let outcome = self.plan_or_arrange(parsed, unreadable, epoch, catalog).await;
+        // Nothing announces a new index, and a shape is often deployed right after its own.
+        if matches!(&outcome, Err(Refusal::Invalid(error)) if error.may_lack_unique_key()) {
+            let joins = parsed.query.tables().into_iter().map(|name| self.node.ingest.join(name));
+            self.node.pass(epoch, try_join_all(joins).await?.into_iter().max().unwrap_or_default()).await?;
+        }
+        match outcome {
             Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) if self.catalog_moves_on(catalog).await => {
                 Ok(None)
             }

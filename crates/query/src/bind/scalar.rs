@@ -96,11 +96,11 @@ impl<'a> Binder<'a> {
             {
                 Ok(exists)
             }
-            _ => Err(
-                "a subquery that is used as one value could return several rows: read one table, and give \
-                      each column of a unique key with =, or else use IN (SELECT …) or EXISTS"
-                    .into(),
-            ),
+            _ => Err(format!(
+                "a subquery that is used as one value could return {}: read one table, and give \
+                      each column of a unique key with =, or else use IN (SELECT …) or EXISTS",
+                crate::QueryError::SEVERAL_ROWS
+            )),
         }
     }
 }

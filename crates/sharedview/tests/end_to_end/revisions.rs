@@ -178,3 +178,15 @@ async fn a_window_grows_from_before_a_revision() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_query_that_needs_a_new_unique_index_is_served_at_once() -> Result<()> {
+    let options = EngineOptions::default().flag("--statistics-interval", "1h");
+    let scene =
+        Scene::start_with(&format!("{ISSUES}; CREATE TABLE users (id int PRIMARY KEY, name text)"), options)
+            .await?;
+    let query = Query::new("issues", "assignee = (SELECT id FROM users WHERE name = 'Ann')");
+    assert_eq!(scene.ask("GET", &query, &[("offset", "-1")]).await?.status(), 400);
+    scene.commit("CREATE UNIQUE INDEX ON users (name)").await?;
+    first_page(&scene, &query).await.map(drop)
+}
