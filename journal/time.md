@@ -68,7 +68,7 @@ A model that wrote none of this tried to break it. The decoder takes the clock f
 | bug | outcome |
 |---|---|
 | A transaction with a value that Postgres cannot stream could not be skipped if it went on to write an unsynced table. The clock seemed to have been dropped, so the slot was replaced and every client refetched. | Fixed. |
-| DDL at `REPEATABLE READ` lists the tables that stay, and the clock is not among them. So `ALTER TABLE unsynced ADD more int` gives a client of `now()` a 409. | Open. `Message::Only` should pass over the clock. |
+| DDL at `REPEATABLE READ` lists the tables that stay, and the clock is not among them. So `ALTER TABLE unsynced ADD more int` gives a client of `now()` a 409. | [Fixed later](bugs/refreshing-a-view-refetches-every-time-filter.md). |
 | The leader slept a whole second after each tick's commit, so ticks drifted through their second. In 20 simulated minutes one was lost, and one was 0.98 s late. | It waits for the tick, which says when the next is due. None is 0.05 s late. |
 | `import-rls` began to accept `ends > now()` on a `timestamp`, which for a role in Tokyo ends nine hours later in the engine. | Such a table is left out. The server's own zone is guessed from `log_timezone`. |
 | That check looked only at conditions with `now()`. `ends::date <= '2027-01-01'`, `extract(hour FROM ends)` and a `timestamptz` matched with a `timestamp` were still imported. | Binding now notes every operation in which an instant meets another type. A finished plan cannot tell, since its constants are folded. |

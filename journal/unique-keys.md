@@ -17,7 +17,7 @@ Only the last was built.
 | Look for duplicates in the stream | The ingester has no rows. |
 | **Record the index's version at the join, and put the table in doubt if it differs** | A doubt already makes one table leave before any commit that has not been passed on. The triggers are unchanged. |
 
-The version has the index's oid, and the `xmin` of its row and of its columns' rows. The oid alone would miss a cancelled drop that `REINDEX` mends. The price is a refetch of that table for some harmless commands, such as renaming a key column.
+The version has the index's oid, and the `xmin` of its row. The oid alone would miss a cancelled drop that `REINDEX` mends. It [once had](bugs/default-on-a-key-column-makes-clients-refetch.md) those of its columns' rows too.
 A partitioned table still needs a primary key.
 
 ## A child that no trigger announces

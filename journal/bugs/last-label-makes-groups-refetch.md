@@ -1,15 +1,21 @@
-# A label at the end of an enum makes its groups refetch (open)
+# A label at the end of an enum made its groups refetch
 
-A model's review of the core at `37179653` noted this. No row is wrong.
+A model's review of the core at `37179653` noted this. No row was wrong.
 
 ## Cause
 
-Since [an earlier fix](new-enum-label-breaks-a-minimum.md), the handle of an aggregate that sends an enum's ranks has a hash of all its labels. A label at the end moves no rank, but changes that hash.
+Since [an earlier fix](new-enum-label-breaks-a-minimum.md), the handle of an aggregate that sends an enum's ranks has a hash of its labels. A label at the end moves no rank, but changed that hash.
 
-## What we weighed
+## Fix
 
-The labels alone do not say where the last one was added. The catalog would have to record where ranks last moved. A leader of the last release would not record that, so during a rolling upgrade the wrong minimum could come back. We tried no fix.
+The catalog counts, for each column, the labels that have been added at the end since a rank last moved. An aggregate's handle, and the name in its sort keys, leave those out. Any other new label sets the count to zero, so that the hash covers more labels than it ever did.
+
+We had feared that a leader of the last release would fail to record where ranks moved. Such a leader drops the count at the table's next migration, which can cost a refetch and cannot hide a move.
+
+## What is left
+
+The sort keys of a window that is ordered by an enum still get a new name at any new label, so our client refetches it.
 
 ## Tests
 
-`known_issue_a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch`, in the protocol tests, is expected to fail.
+`a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch`, in the protocol tests.

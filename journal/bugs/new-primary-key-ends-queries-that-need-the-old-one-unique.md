@@ -1,10 +1,25 @@
-# New primary key ends queries that need the old one unique (open)
+# A new primary key ended queries that need the old one to be unique
 
-Found by a model's test of the operator's tools at `e2cbe868`. Its script, [`maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`](../../tests/known-issues/maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique.mjs), is expected to fail. The cause comes from reading the code, and no fix has been tried.
+A model's test of the operator's tools at `e2cbe868` found this. Its script is `maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`.
 
-- Harm: live queries with a `one` relation or a scalar subquery get an untrue 400, lose their rows and stay in `error`. New clients were refused for 58 s. (That they stay dead is apps/open-queries-stay-dead-after-a-deploy. The untrue 400 is new.)
-- Takes: plain use: `ALTER TABLE users ADD UNIQUE (id), DROP CONSTRAINT users_pkey, ADD PRIMARY KEY (org, id)`.
-- Promise: D52 (a new primary key costs a refetch), P18, D24.
-- Cause: `Table::inherit` (crates/model/src/catalog.rs:150) puts the old `hints.unique_keys` over the announced ones. They decide whether a query is valid (query/src/relations.rs:265, bind/scalar.rs:171), but only `revise_statistics` updates them, once a minute. By reading, any shape that is deployed within a minute of its unique index is refused too.
-- Suggested fix: take `unique_keys` from an announced definition, and revise that table's statistics before refusing a query for want of a unique key.
-- Repeated: 2 of 2.
+## How it showed
+
+After `ALTER TABLE users ADD UNIQUE (id), DROP CONSTRAINT users_pkey, ADD PRIMARY KEY (org, id)`, queries with a `one` relation or a scalar subquery got a 400 that asked for the unique index that was there. New clients were refused for 58 s. So was any query that came within a minute of the unique index that it needs.
+
+## Cause
+
+A table's unique keys are among its statistics, which only a revision changed, once a minute.
+
+## Fix
+
+A table with a new primary key takes its statistics from the migration, as one that joins does. Its clients refetch anyway.
+
+And before a node refuses a query for want of a unique key, it asks for its tables to join again. For a table that has joined, the leader then reads the unique keys, and commits a revision if they have changed. An earlier leader answers that call too, so the peer protocol is as it was.
+
+## Cost
+
+Such a refusal takes a read of Postgres's catalog for each table. Requests share it, and at most four run at once. While nobody leads, the refusal is a 503.
+
+## Tests
+
+`a_new_primary_key_comes_with_the_unique_keys_of_its_time`, in `migrations.rs` of `postgres`, and `a_query_that_needs_a_new_unique_index_is_served_at_once`, in the end-to-end tests.

@@ -15,7 +15,7 @@ The engine took every commit's time for a reading of the database's own clock, w
 The source now reads `pgoutput`'s Origin message, and says which transactions are replicated. For those:
 
 - **The lowest 18 bits of the time in the log are a running hash** of every commit since the database's last own one, that one included (`ingest/src/replicated.rs`). The proof, the followers, the stores and the witnesses all compare that time, so none of them had to change, and nor did any format.
-- **The slot stays behind that own commit,** so that every leader computes the same hash. The leader commits after each second of replicated transactions, which bounds what its successor reads again.
+- **The slot stays behind that own commit,** so that every leader computes the same hash. The leader commits after each second of replicated transactions, which bounds what its successor reads again, [except in a backlog](subscribers-slot-waits-for-the-whole-backlog.md).
 - **The clock does not tick.** Those who followed the clock by commits' times now follow its ticks.
 - **The search for gaps in time** uses the time at which Postgres sent the transaction.
 

@@ -27,6 +27,7 @@ A check of a large schema also reads `pg_index`. A table's clients refetch if it
 ## What is left
 
 - An index that is switched off and on, and then replaced, all between two checks, goes unnoticed. That takes an engine that is down or behind.
+- So does one that is switched off and on, and then marked for `CLUSTER` for the first time, which one transaction can do. An expected failure in `undone_edits.rs` shows it.
 - If it is switched off and on between two checks, the clients refetch but the table is not scanned. A duplicate that is left in it is then served.
 - An output function that has privileges of its own is exempt, since a repeated `GRANT` writes its row too. So is one whose owner has changed, until the table's next migration.
 
