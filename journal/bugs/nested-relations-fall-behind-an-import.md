@@ -22,4 +22,4 @@ A follower still takes about 128 transactions for each round trip and level. A w
 
 ## Test
 
-`an_import_under_nested_relations_takes_few_reads` in the engine's `related_work.rs`. An import of 1,000 issues took 2,937 reads, and now takes under 333.
+`an_import_under_nested_relations_takes_few_reads` in the engine's `related_work.rs`. An import of 1,000 issues took 2,937 reads, and now takes under 333, as does a resume across it. In the script the last commit is now 12 ms late.
