@@ -56,12 +56,18 @@ pub struct Nodes {
     urls: Arc<[String]>,
     pub(crate) http: reqwest::Client,
     recorder: Recorder,
+    secret: Option<Arc<str>>,
 }
 
 impl Nodes {
     pub fn new(urls: Vec<String>, recorder: Recorder) -> Result<Self> {
         let http = reqwest::Client::builder().no_proxy().read_timeout(SILENCE).build()?;
-        Ok(Self { urls: urls.into(), http, recorder })
+        Ok(Self { urls: urls.into(), http, recorder, secret: None })
+    }
+
+    /// Its clients then stand behind a proxy that adds this secret. Their handles are shared, unless they are signed.
+    pub fn with_secret(self, secret: &str) -> Self {
+        Self { secret: Some(secret.into()), ..self }
     }
 
     /// The number and the URL of a node, which is not the one that has just failed if there is another.
@@ -80,6 +86,7 @@ impl Nodes {
             habit: Habit::Steady,
             failed_node: None,
             gzip: false,
+            is_signed: false,
             place: Place::start(None),
             expired: None,
             events: 0,
@@ -142,6 +149,7 @@ pub struct Client {
     habit: Habit,
     failed_node: Option<usize>,
     gzip: bool,
+    is_signed: bool,
     place: Place,
     /// The handle that a client of subsets had at its last 409. Electric's client names it in all its later requests.
     expired: Option<String>,
@@ -186,6 +194,23 @@ impl Client {
     /// Makes it ask for gzip or not. Browsers and Node do.
     pub fn accepting_gzip(self, gzip: bool) -> Self {
         Self { gzip, ..self }
+    }
+
+    /// Its proxy does not allow shared caches, so its handles are signed if the nodes have a secret.
+    pub fn signed(mut self) -> Self {
+        if self.nodes.secret.is_some() {
+            self.record(Event::Signed);
+        }
+        Self { is_signed: true, ..self }
+    }
+
+    /// The query, and any secret that it needs.
+    fn url_parameters(&self) -> Vec<(String, String)> {
+        let name = if self.is_signed { "secret" } else { "shared_cache_secret" };
+        let secret = self.nodes.secret.as_deref().filter(|_| self.query.named.is_none());
+        let mut parameters = self.query.url_parameters();
+        parameters.extend(secret.map(|secret| (name.to_owned(), secret.to_owned())));
+        parameters
     }
 
     pub fn with_habit(mut self, habit: Habit) -> Self {
@@ -349,7 +374,7 @@ impl Client {
         if self.gzip {
             request = request.header("accept-encoding", "gzip, deflate");
         }
-        let (request, gzip) = (request.query(&self.query.url_parameters()).query(&parameters), self.gzip);
+        let (request, gzip) = (request.query(&self.url_parameters()).query(&parameters), self.gzip);
         async move {
             let sent_at = Some(now());
             let response = request.send().await.map_err(reqwest::Error::without_url).context(node.clone())?;

@@ -94,7 +94,14 @@ impl Notes {
                 let (old, new) = (&results[index], state.result(query, numbers[index]));
                 let changes = difference(query, old, &new);
                 if !changes.is_empty() || old.is_some() != new.is_some() {
-                    all[index].push(Step { position, xid, committed_at, changes, is_refused: new.is_none() });
+                    all[index].push(Step {
+                        position,
+                        xid,
+                        committed_at,
+                        changes,
+                        is_refused: new.is_none(),
+                        tick_after: None,
+                    });
                 }
                 results[index] = new;
             }

@@ -35,7 +35,7 @@ pub struct Related {
 pub struct Named {
     pub name: String,
     pub token: String,
-    /// The client's own filter.
+    /// The client's own filter. It is empty if there is none.
     pub predicate: String,
 }
 
@@ -91,7 +91,8 @@ impl Query {
 
     /// Narrows a named shape, which for that token is this query.
     pub fn narrowed_as(self, named: Named) -> Self {
-        let subset = Subset { predicate: named.predicate.clone(), ..Subset::default() };
+        let predicate = if named.predicate.is_empty() { "true".to_owned() } else { named.predicate.clone() };
+        let subset = Subset { predicate, ..Subset::default() };
         Self { named: Some(Box::new(named)), ..self.narrowed(&subset) }
     }
 
@@ -100,7 +101,7 @@ impl Query {
         Self { named: related.to.named.clone(), related: Some(Box::new(related)), ..self }
     }
 
-    pub(crate) fn path(&self) -> String {
+    pub fn path(&self) -> String {
         self.named.as_ref().map_or("/v1/shape".into(), |it| format!("/v1/shapes/{}", it.name))
     }
 
@@ -109,8 +110,8 @@ impl Query {
         if let Some(related) = &self.related {
             return [related.to.url_parameters(), vec![("include".into(), related.include.clone())]].concat();
         } else if let Some(named) = &self.named {
-            let own =
-                Self { predicate: Some(named.predicate.clone()), columns: None, named: None, ..self.clone() };
+            let predicate = Some(named.predicate.clone()).filter(|it| !it.is_empty());
+            let own = Self { predicate, columns: None, named: None, ..self.clone() };
             return own.url_parameters().into_iter().filter(|(name, _)| name != "table").collect();
         }
         let mut pairs = vec![("table".to_owned(), self.table.clone())];
@@ -153,6 +154,23 @@ impl Query {
     /// Whether its answers are in the history's [`crate::Notes`].
     pub fn is_noted(&self) -> bool {
         self.table.starts_with("app.")
+    }
+
+    /// Stands in a named shape's predicate for the number of times that the shape has been changed.
+    pub const REVISION: &str = "{revision}";
+
+    pub(crate) fn is_revised(&self) -> bool {
+        self.predicate.as_ref().is_some_and(|it| it.contains(Self::REVISION))
+    }
+
+    pub(crate) fn at_revision(&self, revision: usize) -> Self {
+        let predicate = self.predicate.as_ref().map(|it| it.replace(Self::REVISION, &revision.to_string()));
+        Self { predicate, ..self.clone() }
+    }
+
+    /// The tables of such a query may not be written just before a second ends. The engine's tick could overtake that commit.
+    pub(crate) fn is_timed(&self) -> bool {
+        self.predicate.as_ref().is_some_and(|it| it.contains("now()"))
     }
 
     pub(crate) fn reads(&self, table: &str) -> bool {

@@ -69,6 +69,8 @@ pub enum Event {
     },
     /// It reads more slowly than changes come, so what it receives may have been sent long before.
     ReadsSlowly,
+    /// Its stream is signed, though it has no token.
+    Signed,
     /// It ends here, and need not have the source's last state.
     Left,
 }
@@ -134,6 +136,8 @@ pub enum Refetches {
     Served,
     /// Those that held a provisional offset, if it began an incarnation. Nothing bounds the position of their rows.
     Provisional,
+    /// Those of the named shapes that have a [`Query::REVISION`]. In this disturbance that rose by one.
+    Revised,
     /// Everybody, because the engine could not continue its log.
     Epoch,
     /// Those that need history of which every copy was lost.

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Capture, Clients, Disturbance, Entry, Limits, Nodes, Recorder, Refetches, now};
+use sv_checker::{Capture, Clients, Disturbance, Entry, Limits, Recorder, Refetches, now};
 use sv_testbed::{Engine, EngineOptions, Postgres, eventually, libraries};
 use tokio::time::sleep;
 
+use crate::access::{self, Shapes};
 use crate::disk::Disk;
 use crate::power::empty_starts;
 use crate::role::Role;
@@ -54,12 +55,14 @@ pub async fn run(
     role.create(&postgres).await?;
     let capture = Capture::begin(&postgres.url()).await?;
     let options = EngineOptions { environment: libraries::environment()?, ..EngineOptions::default() };
-    let mut options = options.with_subsets().flag("--database-url", Role::url(&[postgres.port()]));
+    let shapes = Shapes::new()?;
+    let mut options =
+        shapes.given_to(options).with_subsets().flag("--database-url", Role::url(&[postgres.port()]));
     let disk = cuts_power.then(|| Disk::attach(&mut options)).transpose()?;
     let active = Engine::start_with(options.flag("--drain-notice", "0s")).await?;
     let standby =
         Engine::spawn(EngineOptions { data_dir: Some(active.data_dir()), ..active.options.clone() })?;
-    let nodes = Nodes::new(vec![active.url(), standby.url()], recorder.clone())?;
+    let nodes = access::nodes(vec![active.url(), standby.url()], recorder.clone())?;
     let (writers, started, from) = (workload.write(&postgres.url(), seed), Instant::now(), now());
     let clients = workload.subscribe(&nodes, CALM * 2 * count as u32);
     let mut pair = Pair { active, standby, postgres, clients, recorder: recorder.clone(), disk };

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use sv_checker::{Clients, Kind, Nodes, Query, Transport};
+use sv_checker::{Clients, Kind, Query, Transport};
 use sv_testbed::http_get;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::access;
 use crate::plan::{NODES, Node};
 use crate::violations::Violations;
 use crate::world::World;
@@ -50,7 +51,7 @@ impl HealthWatch {
         for node in NODES {
             let mut position = None;
             if let Node::Serve(_) = node {
-                let only_this = Nodes::new(vec![world.node(node).url()], world.recorder.clone())?;
+                let only_this = access::nodes(vec![world.node(node).url()], world.recorder.clone())?;
                 let query = Query::new("tasks", "id % 20 = 0 AND id < 1000000").columns(&["id", "title"]);
                 let probe = only_this.client(&query, Transport::Sse).untimed();
                 position = Some(probe.position_gauge());

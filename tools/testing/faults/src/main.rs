@@ -1,5 +1,6 @@
 //! Runs a real cluster under load and seeded faults, and has the checker judge what its clients saw.
 
+mod access;
 mod articles;
 mod cards;
 mod crashes;
@@ -255,7 +256,10 @@ async fn main() -> Result<()> {
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     match Command::parse() {
-        Command::Run(campaign) => campaign.run().await,
+        Command::Run(mut campaign) => {
+            campaign.workload.has_named_shapes = true;
+            campaign.run().await
+        }
         Command::Populate { database_url, workload } => workload.populate(&database_url).await,
         Command::Write { database_url, part } => {
             let (recorder, capture) = (Recorder::create(&part.record)?, Capture::begin(&database_url).await?);

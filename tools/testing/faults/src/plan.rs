@@ -121,6 +121,8 @@ pub enum Fault {
     StallClients,
     ReconnectWave,
     Everyday(&'static Operation),
+    /// The file of shapes is changed, and one serve node is told. It is added to episodes, and not drawn.
+    Reshape,
     /// This and the following are never drawn. See [`crate::timetable`].
     PowerCut(Machines),
     /// Every node is stopped and started in turn, three times over.
@@ -254,7 +256,7 @@ impl Fault {
             _ if has_edges && self.is_hidden_by_edges() => 3,
             Everyday(operation) => return operation.delay,
             ClockJump(..) | HarmlessMigration | RewritingMigration(_) | StallClients | ReconnectWave => 0,
-            MigrationStorm | RollingRestarts => 0,
+            MigrationStorm | RollingRestarts | Reshape => 0,
             // Stopping a node with SIGTERM pauses nothing, and a standby or another NATS server takes over at once.
             Restart(_) | Kill(Ingest(_)) | EmptyDisk(Ingest(_)) | KillNats(_) | WipeNats(_) => 0,
             // The time until the standby accepts writes is excused separately.
@@ -291,7 +293,7 @@ impl Fault {
         use Fault::*;
         match self {
             Everyday(operation) => operation.delay == Some(Duration::ZERO),
-            HarmlessMigration | RewritingMigration(_) | MigrationStorm => true,
+            HarmlessMigration | RewritingMigration(_) | MigrationStorm | Reshape => true,
             _ => matches!(self, ClockJump(..) | StallClients | ReconnectWave),
         }
     }
@@ -388,6 +390,7 @@ impl Episode {
             DropSlot | Failover | Promote(Promotion::Behind) | Restore(Alone | Unsaved) => {
                 vec![(Refetches::Epoch, epochs)]
             }
+            Reshape => vec![(Refetches::Revised, Some(1))],
             Restore(Everything) => vec![(Refetches::Served, epochs)],
             // docs/postgres.md says that every client refetches, unless the engine has no event triggers to rely on.
             UnannouncedMigration(_) if role != Role::Owner => vec![(Refetches::Epoch, epochs)],
@@ -416,7 +419,8 @@ impl Episode {
     }
 }
 
-/// `count` faults that are `wanted`, `overlap` at a time at most. One in three is an everyday operation.
+/// `count` faults that are `wanted`, `overlap` at a time at most. One in three is an everyday operation. Every other
+/// episode also has a change of shapes.
 pub fn draw(seed: u64, count: usize, overlap: usize, wanted: impl Fn(Fault) -> bool) -> Vec<Episode> {
     let mut randoms = [seed, !seed, !seed.rotate_left(32), !seed.rotate_left(48), !seed.rotate_left(8)]
         .map(StdRng::seed_from_u64);
@@ -440,6 +444,17 @@ pub fn draw(seed: u64, count: usize, overlap: usize, wanted: impl Fn(Fault) -> b
         });
         let milliseconds = [300, 1000, 2000, 3000, 5000, 12_000].choose(random).copied().unwrap_or_default();
         episodes.push(Episode { faults: chosen, duration: Duration::from_millis(milliseconds) });
+    }
+    if wanted(Fault::Reshape) {
+        if episodes.is_empty() {
+            episodes.resize_with(count, || Episode { faults: Vec::new(), duration: Duration::from_secs(1) });
+        }
+        let mut random = StdRng::seed_from_u64(seed.rotate_left(24));
+        for (index, Episode { faults, .. }) in episodes.iter_mut().enumerate() {
+            if faults.is_empty() || index % 2 == 0 {
+                faults.insert(random.random_range(0..=faults.len()), Fault::Reshape);
+            }
+        }
     }
     episodes
 }

@@ -7,19 +7,20 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use sv_checker::{
-    Clients, Disturbance, Entry, Event, Kind, Limits, Micros, Nodes, Position, Query, Record, Recorder,
-    Report, Violation, judge, now,
+    Clients, Disturbance, Entry, Event, Kind, Limits, Micros, Position, Query, Record, Recorder, Report,
+    Violation, judge, now,
 };
 use sv_testbed::{Engine, Postgres};
 use tokio::time::{sleep, timeout};
 
+use crate::access::guards::Guards;
 use crate::health::HealthWatch;
 use crate::plan::{Episode, Fault, NODES, Node};
 use crate::role::{ROLE, Role};
 use crate::timetable::Timetable;
 use crate::workload::Workload;
 use crate::world::{World, postgres_options};
-use crate::{crashes, everyday};
+use crate::{access, crashes, everyday};
 
 /// The time allowed from the healing of the faults until every node is healthy, every shard has its copies, and the
 /// clients are current.
@@ -110,13 +111,15 @@ impl Round {
         let mut urls = self.world.cluster.serve_urls();
         urls.extend(workload.edges.then(|| self.world.cluster.serve[2].url()));
         urls.extend(self.world.cluster.ingest.iter().filter(|_| workload.is_awkward).map(|node| node.url()));
-        let nodes = Nodes::new(urls, self.world.recorder.clone())?;
+        let nodes = access::nodes(urls.clone(), self.world.recorder.clone())?;
         let span =
             episodes.iter().map(|episode| (episode.duration + CALM * 2).max(*period)).sum::<Duration>()
                 + CALM;
         self.world.clients = workload.subscribe(&nodes, span);
+        let past = self.world.postgres.end_of_log().await?;
         let mut recovered =
             self.recover(&Episode { faults: Vec::new(), duration: Duration::ZERO }, from).await;
+        let _guards = Guards::watch(urls, past, self.world.violations.clone());
         let mut done = Vec::new();
         for (number, episode) in (1..).zip(episodes) {
             if recovered {
@@ -192,8 +195,10 @@ impl Round {
     async fn recover(&mut self, episode: &Episode, from: u64) -> bool {
         let (healed, mut reason) = (Instant::now(), None);
         let healed_at = self.world.postgres.end_of_log().await.unwrap_or_default();
+        // Another failure may have cost the signal, or the node that had it.
+        let mut owes_signal = episode.faults.contains(&Fault::Reshape) && !episode.is_routine();
         let waiting = async {
-            while let Err(error) = self.ensure_recovered(&episode.faults, healed_at).await {
+            while let Err(error) = self.ensure_recovered(&episode.faults, healed_at, &mut owes_signal).await {
                 reason = Some(error);
                 sleep(Duration::from_millis(200)).await;
             }
@@ -234,7 +239,12 @@ impl Round {
         recovered
     }
 
-    async fn ensure_recovered(&mut self, faults: &[Fault], healed_at: u64) -> Result<()> {
+    async fn ensure_recovered(
+        &mut self,
+        faults: &[Fault],
+        healed_at: u64,
+        owes_signal: &mut bool,
+    ) -> Result<()> {
         self.restart_the_dead(faults)?;
         for node in NODES {
             let (status, body) =
@@ -247,6 +257,12 @@ impl Round {
         timeout(RECOVERY / 6, self.world.cluster.wait_until_placed(3))
             .await
             .context("shards lack copies")??;
+        if std::mem::take(owes_signal) {
+            self.world.announce_shapes().await;
+        }
+        for node in self.world.cluster.serve.iter().chain(&self.world.cluster.edge) {
+            self.world.shapes.ensure_in_force(&node.url()).await?;
+        }
         ensure_current(&self.world.clients, self.world.postgres.end_of_log().await?).await?;
         let share = self.world.clients.share_at(healed_at, Query::is_noted);
         ensure!(share == 1.0, "only {:.0}% of the migrated tables' clients are current", share * 100.0);

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::access::library;
 use crate::documents::{self, ADMINISTRATORS};
 use crate::everyday::application;
 use crate::{articles, cards, lookalikes, screens};
@@ -29,6 +30,7 @@ const CARD_EVERY: Duration = Duration::from_millis(15);
 const ACCESS_EVERY: Duration = Duration::from_millis(700);
 const STREAMED_EVERY: Duration = Duration::from_secs(5);
 const ARTICLE_EVERY: Duration = Duration::from_millis(50);
+const LIBRARY_EVERY: Duration = Duration::from_millis(120);
 pub const APPLICATION_WRITERS: u32 = 4;
 const APPLICATION_WRITE_EVERY: Duration = Duration::from_millis(200);
 
@@ -46,6 +48,9 @@ pub struct Workload {
     /// Adds the requests behind past bugs: queries that look alike, rows in many groups, and concurrent first subsets.
     #[arg(skip)]
     pub is_awkward: bool,
+    /// Whether the nodes have the campaign's secret, key and file of shapes.
+    #[arg(skip)]
+    pub has_named_shapes: bool,
 }
 
 impl Workload {
@@ -86,7 +91,7 @@ impl Workload {
         );
         let source = connect(url).await?;
         source.batch_execute(&sql).await?;
-        for schema in [documents::schema(), cards::schema(), articles::schema()] {
+        for schema in [documents::schema(), cards::schema(), articles::schema(), library::schema()] {
             source.batch_execute(&schema).await?;
         }
         if self.is_awkward {
@@ -149,7 +154,9 @@ impl Workload {
 
     pub fn client(nodes: &Nodes, query: &Query, user: u32) -> Client {
         let transport = if user.is_multiple_of(3) { Transport::LongPoll } else { Transport::Sse };
-        nodes.client(query, transport).accepting_gzip(user % 7 < 4)
+        let client = nodes.client(query, transport).accepting_gzip(user % 7 < 4);
+        // Only clients that share a handle can be compared with each other, so most are not signed.
+        if user % 4 == 3 { client.signed() } else { client }
     }
 
     /// Starts the clients. Latecomers arrive over `span`.
@@ -170,6 +177,9 @@ impl Workload {
             Self::add_with_every_habit(&mut clients, nodes, &query, number);
         }
         screens::subscribe(&mut clients, nodes, self.subscriptions / 50, span);
+        if self.has_named_shapes {
+            library::subscribe(&mut clients, nodes, self);
+        }
         if self.is_awkward {
             for (number, query) in (0..).zip(lookalikes::queries()) {
                 Self::add_with_every_habit(&mut clients, nodes, &query, number);
@@ -207,6 +217,7 @@ impl Workload {
         queries.extend((0..3).map(|_| screens::task_window(rand::random_range(0..20))));
         queries.extend([articles::narrow(0), articles::using(0, 0).0]);
         queries.extend(application::queries());
+        queries.extend(library::sleepers_queries().into_iter().filter(|_| self.has_named_shapes));
         queries.shuffle(&mut rand::rng());
         let mut syncing: FuturesUnordered<_> = (0..).zip(queries).map(sync).collect();
         while let Some((sleeper, away)) = syncing.next().await {
@@ -313,6 +324,8 @@ impl Workload {
         let mut counts = 0..;
         writers.add(ARTICLE_EVERY, move || articles::write(&mut wide, counts.next().unwrap_or_default()));
         writers.add(STORM_EVERY, || toggle("team_projects", "project_id", 0, 0));
+        let mut lending = random(WRITERS + 28);
+        writers.add(LIBRARY_EVERY, move || library::write(&mut lending));
         if self.is_awkward {
             let mut random = random(WRITERS + 27);
             writers.add(ARTICLE_EVERY, move || lookalikes::write(&mut random));

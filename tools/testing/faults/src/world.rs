@@ -11,6 +11,7 @@ use sv_testbed::{
 };
 use tokio::task::block_in_place;
 
+use crate::access::Shapes;
 use crate::disk::Disk;
 use crate::everyday;
 use crate::losses::Harmed;
@@ -36,6 +37,7 @@ pub struct World {
     pub postgres: Postgres,
     pub recorder: Recorder,
     pub role: Role,
+    pub shapes: Shapes,
     /// The replica that takes over in a failover. It is stopped until then, so it is always behind.
     replica: Option<Postgres>,
     pub snapshot: Option<Snapshot>,
@@ -83,13 +85,22 @@ impl World {
         role.create(&postgres).await?;
         let capture = Some(Capture::begin(&postgres.url()).await?);
         let nats = NatsOptions { proxy_routes: true, ..NatsOptions::default() };
-        let options =
-            ClusterOptions { ingest: 0, store: 0, serve: 0, nats, proxied: true, ..Default::default() };
+        let shapes = Shapes::new()?;
+        let engine = shapes.given_to_a_peer(EngineOptions::default());
+        let options = ClusterOptions {
+            ingest: 0,
+            store: 0,
+            serve: 0,
+            nats,
+            engine,
+            proxied: true,
+            ..Default::default()
+        };
         let mut cluster = Cluster::start(&Role::url(&[postgres.port()]), options).await?;
         let (mut machines, mut postgres_proxies, mut standby_proxies) = (Vec::new(), Vec::new(), Vec::new());
         for node in NODES {
             let (machine, options) = Machine::new()?;
-            let mut options = options.with_subsets();
+            let mut options = shapes.given_to_a_peer(options.with_subsets());
             // So that a change of indexes or statistics revises the access paths within an episode.
             options.environment.push(("SHAREDVIEW_STATISTICS_INTERVAL".to_owned(), "2s".to_owned()));
             options.environment.extend(libraries::environment()?);
@@ -102,7 +113,7 @@ impl World {
             match node {
                 Node::Store(_) => cluster.store.push(cluster.spawn_with("store", options)?),
                 Node::Serve(2) if workload.edges => {
-                    let mut spared = EngineOptions::default().with_subsets();
+                    let mut spared = shapes.given_to_a_peer(EngineOptions::default().with_subsets());
                     spared.environment.extend(libraries::environment()?);
                     cluster.edge.push(cluster.spawn_with("edge", spared)?);
                     cluster.serve.push(cluster.spawn_with("edge", options)?);
@@ -137,6 +148,7 @@ impl World {
             postgres,
             recorder,
             role,
+            shapes,
             replica: None,
             snapshot: None,
             capture,
@@ -271,6 +283,10 @@ impl World {
                 self.migrate(&format!("SET LOCAL event_triggers = off; {}", rewrite(table))).await?
             }
             Fault::Restore(restored) => self.take_snapshot(restored).await?,
+            Fault::Reshape => {
+                self.shapes.revise()?;
+                self.announce_shapes().await;
+            }
             Fault::ClockJump(node, seconds) => self.machine(node).set_clock_offset(seconds)?,
             Fault::StallClients => self.clients.stall(10, duration),
             Fault::ReconnectWave => self.clients.disconnect(duration),
@@ -355,6 +371,7 @@ impl World {
             Fault::DropSlot
             | Fault::RollingRestarts
             | Fault::Backlog
+            | Fault::Reshape
             | Fault::HarmlessMigration
             | Fault::MigrationStorm
             | Fault::RewritingMigration(_)
@@ -363,6 +380,16 @@ impl World {
             | Fault::ReconnectWave => {}
         }
         Ok(())
+    }
+
+    /// Sends SIGHUP to one serve node that is up, if there is any.
+    pub async fn announce_shapes(&self) {
+        let first = rand::random_range(0..3);
+        for node in self.cluster.serve.iter().cycle().skip(first).take(3) {
+            if let Ok(Ok(_)) = tokio::time::timeout(Duration::from_secs(2), node.get("/v1/health")).await {
+                return node.hang_up();
+            }
+        }
     }
 
     /// Another fault may have killed the process meanwhile, and then there is nothing to wait for.

@@ -151,6 +151,11 @@ impl Engine {
         self.process.iter().for_each(Process::terminate);
     }
 
+    /// Sends SIGHUP, which makes it read its file of shapes.
+    pub fn hang_up(&self) {
+        self.process.iter().for_each(|process| process.signal(rustix::process::Signal::HUP));
+    }
+
     /// Sends SIGTERM, and waits for the process to end.
     pub async fn stop(&mut self) -> Result<ExitStatus> {
         self.terminate();

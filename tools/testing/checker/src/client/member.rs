@@ -11,7 +11,7 @@ use crate::{Event, Position};
 impl Client {
     /// The path and query string that define its shape.
     pub(crate) fn shape_url(&self) -> String {
-        let url = reqwest::Url::parse_with_params("http://node", self.query.url_parameters());
+        let url = reqwest::Url::parse_with_params("http://node", self.url_parameters());
         format!("{}?{}", self.query.path(), url.expect("the base is valid").query().unwrap_or_default())
     }
 

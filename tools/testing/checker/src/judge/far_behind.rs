@@ -49,7 +49,7 @@ mod tests {
         let step = |position: u64| {
             let row = Row::new("t", &[], ["text".to_owned()].into(), vec![Some("x".repeat(100_000))]);
             let changes = [("key".to_owned(), Some(row.into()))].into();
-            Step { position, xid: 0, committed_at: position, changes, is_refused: false }
+            Step { position, xid: 0, committed_at: position, changes, is_refused: false, tick_after: None }
         };
         let steps: Vec<_> = (0..100).map(step).collect();
         let refusal = |live: bool, reason: &str| {

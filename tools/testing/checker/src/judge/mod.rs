@@ -6,9 +6,11 @@ mod protocol;
 mod refetches;
 mod refusals;
 mod report;
+mod revisions;
 mod staleness;
 mod stream;
 mod subsets;
+mod timed;
 mod timing;
 mod totals;
 
@@ -51,24 +53,27 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
         "the record lacks a history or clients"
     );
     let (mut queries, mut numbers, mut clients) = (Vec::new(), HashMap::new(), Vec::new());
+    let changes = &revisions::changes(&record.disturbances)[..];
+    let changes_of = |query: &Query| if query.is_revised() { changes } else { &[] };
     for name in record.clients.keys() {
         let events = record.events_of(name)?;
         let Some((_, Event::Start(query))) = events.first() else { bail!("client {name} has no start") };
         let number = *numbers.entry(query).or_insert_with(|| {
-            queries.push(query);
-            queries.len() - 1
+            let first = queries.len();
+            queries.extend((0..=changes_of(query).len()).map(|revision| query.at_revision(revision)));
+            first
         });
-        clients.push((name, number, events));
+        clients.push((name, number, query, events));
     }
     // The clients of one query are judged on one thread, so that they can be compared.
-    clients.sort_by_key(|(_, number, _)| number % THREADS);
+    clients.sort_by_key(|(_, number, ..)| number % THREADS);
     let mut subsets = HashSet::new();
-    for (_, number, events) in &clients {
+    for (_, number, _, events) in &clients {
         subsets.extend(events.iter().filter_map(|(_, event)| Some((*number, subset_of(event)?))));
     }
     let subsets = Vec::from_iter(subsets);
     let narrowed: Vec<_> = subsets.iter().map(|(number, subset)| queries[*number].narrowed(subset)).collect();
-    let asked: Vec<_> = queries.iter().copied().chain(&narrowed).collect();
+    let asked: Vec<_> = queries.iter().chain(&narrowed).collect();
     let answers =
         oracle::answers(oracle_url, &record.histories, &asked).await.context("the oracle failed")?;
     let results_of =
@@ -77,16 +82,16 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
 
     let abandoned_at = &staleness::abandoned_at(&record.histories)[..];
 
-    let judge_share = |share: &[(&String, usize, Vec<_>)]| {
+    let judge_share = |share: &[(&String, usize, &Query, Vec<_>)]| {
         let mut report = Report::default();
         let mut orders = Orders::new();
-        for (name, number, events) in share {
-            let answers = answers.iter().map(|steps| &steps[*number][..]).collect();
+        for (name, number, query, events) in share {
+            let changes = changes_of(query);
+            let answers = answers.iter().map(|steps| &steps[*number..=number + changes.len()]).collect();
             let events: &Events = events;
             let has = |test: fn(&Event) -> bool| events.iter().any(|(_, event)| test(event));
             let in_channel = has(|event| matches!(event, Event::InChannel { .. }));
             let in_steady_channel = has(|event| matches!(event, Event::InChannel { is_restless: false }));
-            let (query, disturbances) = (queries[*number], &record.disturbances);
             let case = Case {
                 name,
                 query,
@@ -94,7 +99,8 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
                 in_steady_channel,
                 answers,
                 abandoned_at,
-                disturbances,
+                changes,
+                disturbances: &record.disturbances,
                 limits,
             };
             report.merge(case.judge(events, &mut orders));
@@ -134,8 +140,10 @@ struct Case<'a> {
     query: &'a Query,
     in_channel: bool,
     in_steady_channel: bool,
-    /// The query's steps in each history.
-    answers: Vec<&'a [Step]>,
+    /// The query's steps in each history, under each of its revisions.
+    answers: Vec<&'a [Vec<Step>]>,
+    /// When its shape was changed.
+    changes: &'a [(Micros, Micros)],
     /// When the source left each history but the last.
     abandoned_at: &'a [Micros],
     disturbances: &'a [Disturbance],
@@ -180,6 +188,8 @@ impl<'a> Case<'a> {
             report.violations.extend(self.violation(self.judge_orders(&reading, orders), session));
             if matches!(ending, Event::Refetch) {
                 report.refetches += 1;
+                let reason = refetches::reason_of(session).unwrap_or("unknown");
+                *report.refetches_by_reason.entry(reason.to_owned()).or_default() += 1;
                 let mut verdict = match reading.was_far_behind {
                     true => Ok(()),
                     false => self.excuse_refetch(
@@ -209,8 +219,9 @@ impl<'a> Case<'a> {
     /// sessions have taken it.
     fn best_reading(&self, session: &Events, is_last: bool, reached: &mut usize) -> Reading<'a> {
         let candidates = if is_last { self.answers.len() - 1 } else { 0 }..self.answers.len();
-        let readings: Vec<_> =
-            candidates.map(|history| (history, self.read(session, self.answers[history], is_last))).collect();
+        let revisions = self.possible_revisions(session, is_last);
+        let pairs = candidates.flat_map(|history| revisions.iter().map(move |&revision| (history, revision)));
+        let readings: Vec<_> = pairs.map(|pair| (pair.0, self.read(session, pair, is_last))).collect();
         let earliest = self.earliest_history(session).max(*reached);
         let is_right = |reading: &Reading| reading.report.violations.is_empty();
         let fitting = readings.iter().find(|(history, reading)| *history >= earliest && is_right(reading));
@@ -227,10 +238,13 @@ impl<'a> Case<'a> {
     }
 
     /// Stops at the first violation, since all that follows it would be wrong too.
-    fn read(&self, session: &Events, steps: &'a [Step], is_last: bool) -> Reading<'a> {
+    fn read(&self, session: &Events, (history, revision): (usize, usize), is_last: bool) -> Reading<'a> {
+        let steps = &self.answers[history][revision][..];
         let (mut stream, mut reading) = (Stream::new(self.query, steps), Reading::default());
         for index in 0..session.len() {
             let mut verdict = reading.follow(&mut stream, &session[index..], |at| self.was_invalid(at));
+            verdict =
+                verdict.and_then(|()| self.judge_revision(revision, reading.received.last().map(|it| it.1)));
             if is_last && index + 1 == session.len() {
                 verdict = verdict.and_then(|()| stream.finish());
             }
@@ -246,6 +260,15 @@ impl<'a> Case<'a> {
                 far_behind::allows(steps, steps.len() - stream.ahead.len(), refusal, *at);
         }
         reading.report.window_states = if self.query.window.is_some() { stream.states } else { 0 };
+        let kinds = [
+            ("named", self.query.named.is_some()),
+            ("narrowed", self.query.named.as_ref().is_some_and(|it| !it.predicate.is_empty())),
+            ("related", self.query.related.is_some()),
+            ("revised", self.query.is_revised()),
+            ("timed", self.query.is_timed()),
+        ];
+        reading.report.states_of =
+            kinds.into_iter().filter(|it| it.1).map(|it| (it.0, stream.states)).collect();
         reading.report.channel_states = if self.in_channel { stream.states } else { 0 };
         reading.orders = stream.orders;
         reading
@@ -266,7 +289,8 @@ impl<'a> Case<'a> {
         excuses.sort_unstable();
         let is_soon =
             |from, until| calm_time(from, until, &excuses) <= self.limits.latency.as_micros() as u64;
-        self.answers.iter().enumerate().any(|(history, steps)| {
+        self.answers.iter().enumerate().any(|(history, revisions)| {
+            let steps = &revisions[0];
             let has_begun = self.abandoned_at[..history].last().is_none_or(|&began_at| is_soon(at, began_at));
             let last = steps.iter().rposition(|step| step.is_refused && step.committed_at <= at);
             last.filter(|_| has_begun).is_some_and(|index| {
@@ -346,7 +370,7 @@ impl<'a> Reading<'a> {
             Event::Messages(json) => {
                 let (mut messages, mut received) = (parse(json)?, Vec::new());
                 messages.retain(|message| message.concerns(stream.query));
-                stream.receive(&messages, &mut received)?;
+                stream.receive(&messages, *at, &mut received)?;
                 self.held.receive(&messages, &stream.rows)?;
                 self.received.extend(received.into_iter().map(|step| (*at, step)));
                 if messages.last().is_some_and(Message::is_up_to_date) {

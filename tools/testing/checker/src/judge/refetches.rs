@@ -8,6 +8,7 @@ use crate::{Disturbance, Event, Micros, Refetches};
 
 /// The reasons are those of docs/protocol.md.
 const OF_A_MIGRATION: [&str; 3] = ["schema", "shape_changed", "deleted"];
+const OF_A_REVISION: [&str; 3] = ["shape_changed", "other_query", "unknown_handle"];
 const OF_A_RESTORE: [&str; 2] = ["epoch", "restored"];
 
 /// How often each disturbance, by its index, has excused one client's refetch for each reason.
@@ -87,6 +88,7 @@ impl Case<'_> {
             Refetches::None | Refetches::Provisional => false,
             Refetches::Reading(table) => self.query.reads(table),
             Refetches::Using(columns) => columns.iter().any(|(table, column)| self.query.uses(table, column)),
+            Refetches::Revised => self.query.is_revised(),
             Refetches::Served => disturbance.from <= place.heard_at,
             Refetches::Epoch | Refetches::Retention | Refetches::All => true,
         }
@@ -107,6 +109,7 @@ fn can_give(refetches: &Refetches, reason: &str) -> bool {
         Refetches::None | Refetches::Provisional => false,
         Refetches::Reading(_) | Refetches::Using(_) => OF_A_MIGRATION.contains(&reason),
         Refetches::Served | Refetches::Epoch => OF_A_RESTORE.contains(&reason),
+        Refetches::Revised => OF_A_REVISION.contains(&reason),
         Refetches::Retention => reason == "retention",
         Refetches::All => true,
     }

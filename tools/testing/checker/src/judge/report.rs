@@ -40,7 +40,7 @@ pub enum Kind {
     Crash,
     /// A node's health check did not tell the truth.
     FalseHealth,
-    /// A client was told something that only the operator should know.
+    /// A client was told something that only the operator should know, or was sent rows that it had no right to.
     Leak,
     /// A command of the application's failed because of the engine.
     Harm,
@@ -64,6 +64,8 @@ pub struct Report {
     /// Those of the states that were of windows, and of a channel's shapes.
     pub window_states: usize,
     pub channel_states: usize,
+    /// Those of named, narrowed, related, revised and timed queries.
+    pub states_of: BTreeMap<&'static str, usize>,
     pub subsets: usize,
     pub changes: usize,
     pub responses: usize,
@@ -72,6 +74,7 @@ pub struct Report {
     pub new_handles: usize,
     pub failed_requests: usize,
     pub refetches: usize,
+    pub refetches_by_reason: BTreeMap<String, usize>,
     /// The refetches that were allowed because the client was too far behind.
     pub far_behind: usize,
     /// Those that were allowed only because an incarnation began while the client's offset was provisional.
@@ -91,6 +94,13 @@ impl Report {
         self.states += other.states;
         self.window_states += other.window_states;
         self.channel_states += other.channel_states;
+        other
+            .states_of
+            .into_iter()
+            .for_each(|(kind, count)| *self.states_of.entry(kind).or_default() += count);
+        for (reason, count) in other.refetches_by_reason {
+            *self.refetches_by_reason.entry(reason).or_default() += count;
+        }
         self.subsets += other.subsets;
         self.changes += other.changes;
         self.responses += other.responses;
@@ -140,7 +150,12 @@ impl fmt::Display for Report {
             f,
             "{window_states} states were of windows, {channel_states} in channels; {subsets} subsets checked"
         )?;
-        writeln!(f, "{responses} responses, {failed_requests} failed requests, {refetches} refetches")?;
+        writeln!(f, "states by kind of query: {:?}", self.states_of)?;
+        let reasons = &self.refetches_by_reason;
+        writeln!(
+            f,
+            "{responses} responses, {failed_requests} failed requests, {refetches} refetches: {reasons:?}"
+        )?;
         writeln!(f, "{} of the refetches were of clients that were too far behind", self.far_behind)?;
         writeln!(
             f,

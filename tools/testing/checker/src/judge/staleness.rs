@@ -2,7 +2,8 @@
 //! older than any which the same node had given to any client before the request was sent. Nor can it be older
 //! than what had been committed when the node's process started, since a node catches up before it answers.
 //!
-//! And a client may not begin in a history that the source has abandoned.
+//! A signed stream begins after everything that had been committed, and so after what any node had sent. And a client may
+//! not begin in a history that the source has abandoned.
 
 use std::collections::BTreeMap;
 
@@ -20,14 +21,17 @@ struct Claim<'a> {
     position: Position,
     /// When the request was sent, if it was not live.
     asked_at: Option<Micros>,
+    /// Whether it ended the first response of a signed stream.
+    is_signed_start: bool,
     client: &'a str,
 }
 
 pub(super) fn check(record: &Record) -> Vec<Violation> {
-    let mut violations = Vec::new();
+    let by_node = claims_by_node(record);
+    let mut violations = stale_signed_starts(record, by_node.values().flatten().collect());
     let abandoned_at = abandoned_at(&record.histories);
     let history_at = |time| abandoned_at.iter().take_while(|&&abandoned| abandoned < time).count();
-    for (node, mut claims) in claims_by_node(record) {
+    for (node, mut claims) in by_node {
         claims.sort_by_key(|claim| claim.received_at);
         let mut committed = BTreeMap::new();
         for claim in &claims {
@@ -69,6 +73,31 @@ pub(super) fn check(record: &Record) -> Vec<Violation> {
     violations
 }
 
+fn stale_signed_starts(record: &Record, mut claims: Vec<&Claim>) -> Vec<Violation> {
+    claims.sort_by_key(|claim| claim.received_at);
+    let abandoned_at = abandoned_at(&record.histories);
+    let judge = |&&Claim { client, position, received_at, asked_at, .. }: &&Claim| {
+        let asked_at = asked_at?;
+        let history = abandoned_at.partition_point(|&at| at < asked_at);
+        // Around the end of a history, positions from two of them are abroad.
+        let is_in_doubt = |since: Micros| {
+            let mut met = record.disturbances.iter().filter(|d| d.from <= received_at && since <= d.until);
+            met.any(|d| abandoned_at.iter().any(|at| (d.from..=d.until).contains(at)))
+                || abandoned_at.iter().any(|at| (since..=received_at).contains(at))
+        };
+        let earlier = claims[..claims.partition_point(|other| other.received_at < asked_at)].iter().rev();
+        // What a stream delivers may have been sent long before, and so in another history.
+        let told = earlier.take(200).filter(|it| it.asked_at.is_some_and(|since| !is_in_doubt(since)));
+        let (told, transactions) =
+            (told.map(|it| it.position).max()?, &record.histories[history].transactions);
+        let due = transactions[..transactions.partition_point(|it| it.position <= told)].last()?.position;
+        let detail =
+            format!("the signed stream of client {client} began at {position}, after {due} had been sent");
+        (due > position).then_some(Violation { kind: Kind::Stale, at: received_at, detail })
+    };
+    claims.iter().filter(|claim| claim.is_signed_start).filter_map(judge).collect()
+}
+
 /// When the source left each history but the last, or a little later.
 pub(super) fn abandoned_at(histories: &[History]) -> Vec<Micros> {
     histories.windows(2).map(|pair| pair[0].ended_at.max(pair[1].began_at)).collect()
@@ -108,6 +137,10 @@ fn claims_by_node(record: &Record) -> BTreeMap<&str, Vec<Claim<'_>>> {
         if events.iter().any(|(_, event)| matches!(event, Event::ReadsSlowly)) {
             continue;
         }
+        let is_signed = events.iter().any(|(_, event)| match event {
+            Event::Start(query) => query.named.is_some(),
+            other => matches!(other, Event::Signed),
+        });
         let mut response = None;
         for (at, event) in events {
             match (event, response) {
@@ -116,7 +149,8 @@ fn claims_by_node(record: &Record) -> BTreeMap<&str, Vec<Claim<'_>>> {
                 (Event::Messages(json), Some(exchange)) => {
                     let Some(position) = last_position(json) else { continue };
                     let asked_at = exchange.sent_at.filter(|_| !exchange.live);
-                    let claim = Claim { received_at: *at, position, asked_at, client };
+                    let is_signed_start = is_signed && exchange.offset == "-1";
+                    let claim = Claim { received_at: *at, position, asked_at, is_signed_start, client };
                     claims.entry(&exchange.node[..]).or_default().push(claim);
                 }
                 _ => {}

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use serde::Deserialize;
 
 use super::Kind;
+use super::timed::Expected;
 use super::totals::{Added, Totals};
-use crate::oracle::{Row, Step};
+use crate::oracle::{AFTER_THE_END, Row, Step};
 use crate::record::Values;
-use crate::{Position, Query};
+use crate::{Micros, Position, Query};
 
 pub(super) type Verdict = Result<(), (Kind, String)>;
 
@@ -26,7 +27,7 @@ pub(super) use require;
 #[derive(Debug, Deserialize)]
 pub(super) struct Message {
     #[serde(default)]
-    key: String,
+    pub key: String,
     #[serde(default)]
     value: Values,
     old_value: Option<Values>,
@@ -80,12 +81,14 @@ pub(super) struct Stream<'a> {
     /// The steps after `position`.
     pub ahead: &'a [Step],
     /// The position of the client's rows, which is unknown during the first sync.
-    position: Option<Position>,
+    pub position: Option<Position>,
     pub rows: BTreeMap<String, Values>,
     /// A client of subsets that has not asked for whole rows must be sent each update as an insert.
     takes_upserts: bool,
     /// It takes the place of `rows` if the query is an aggregate.
     totals: Totals<'a>,
+    /// It is kept only if the query uses `now()`.
+    pub expected: Expected<'a>,
     pub states: usize,
     pub changes: usize,
     /// The handle of the response that is being read.
@@ -106,6 +109,7 @@ impl<'a> Stream<'a> {
             rows,
             takes_upserts: false,
             totals: Totals::default(),
+            expected: Expected::new(),
             states: 0,
             changes: 0,
             handle,
@@ -142,8 +146,8 @@ impl<'a> Stream<'a> {
         self.takes_upserts = !self.query.full_replica;
     }
 
-    /// Checks messages that arrived together, and adds the transactions among them to `received`.
-    pub fn receive(&mut self, messages: &[Message], received: &mut Vec<&'a Step>) -> Verdict {
+    /// Checks messages that arrived together at the time `at`, and adds the transactions among them to `received`.
+    pub fn receive(&mut self, messages: &[Message], at: Micros, received: &mut Vec<&'a Step>) -> Verdict {
         if self.query.grouped.is_some() {
             return messages.iter().try_for_each(|message| self.add_up(message, received));
         }
@@ -152,9 +156,12 @@ impl<'a> Stream<'a> {
         for group in messages.chunk_by(same_transaction) {
             let Headers { control, lsn, global_last_seen_lsn, .. } = &group[0].headers;
             match (control.as_deref(), lsn) {
-                (Some("up-to-date"), _) => self.up_to_date(parse(global_last_seen_lsn)?)?,
+                (Some("up-to-date"), _) => self.up_to_date(parse(global_last_seen_lsn)?, at)?,
                 (Some("snapshot-end"), _) => {}
                 (Some(other), _) => return Err((Kind::Protocol, format!("{other} inside a 200"))),
+                (None, Some(_)) if self.query.is_timed() => {
+                    received.extend(self.transaction_in_time(parse(lsn)?, group, at)?);
+                }
                 (None, Some(_)) => received.push(self.transaction(parse(lsn)?, group)?),
                 (None, None) => {
                     require!(
@@ -195,7 +202,7 @@ impl<'a> Stream<'a> {
         self.totals.compare(self.query, passed, position)
     }
 
-    fn up_to_date(&mut self, position: Position) -> Verdict {
+    fn up_to_date(&mut self, position: Position, at: Micros) -> Verdict {
         require!(
             Some(position) >= self.position,
             OutOfOrder,
@@ -203,7 +210,7 @@ impl<'a> Stream<'a> {
             self.position
         );
         self.states += 1;
-        self.advance(position)
+        if self.query.is_timed() { self.advance_in_time(position, at) } else { self.advance(position) }
     }
 
     /// The client has been told that nothing else happened up to `position`.
@@ -259,7 +266,7 @@ impl<'a> Stream<'a> {
         Ok(step)
     }
 
-    fn apply(&mut self, message: &Message) -> Verdict {
+    pub fn apply(&mut self, message: &Message) -> Verdict {
         self.changes += 1;
         let Message { key, value, old_value, headers, .. } = message;
         let operation = headers.operation.as_deref().unwrap_or_default();
@@ -300,7 +307,7 @@ impl<'a> Stream<'a> {
         Ok(())
     }
 
-    fn compare(&self, key: &str, expected: Option<&Row>) -> Verdict {
+    pub fn compare(&self, key: &str, expected: Option<&Row>) -> Verdict {
         let expected: Option<BTreeMap<_, _>> = expected.map(|row| row.returned_by(self.query).collect());
         let held = self.rows.get(key).map(|row| row.iter().collect());
         let position = self.position.unwrap_or_default();
@@ -312,7 +319,7 @@ impl<'a> Stream<'a> {
     pub fn finish(&self) -> Verdict {
         require!(self.position.is_some(), NoRecovery, "it never finished its first sync");
         require!(
-            self.ahead.is_empty(),
+            self.ahead.first().is_none_or(|step| step.position == AFTER_THE_END),
             NoRecovery,
             "it ended at {:?}, without {:?}",
             self.position,

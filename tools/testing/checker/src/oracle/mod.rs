@@ -6,7 +6,9 @@
 //! transactions, each query is run once, over all the row versions that they made. A window is cut from
 //! the result of its filter, in an order that Postgres gives.
 
+mod clock;
 mod copy;
+mod parts;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -16,8 +18,10 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tokio_postgres::{Client, Config, Statement};
 
+pub(crate) use self::clock::AFTER_THE_END;
 pub(crate) use self::copy::Row;
 use self::copy::{Copy, VERSION, Version};
+use self::parts::Part;
 use self::window::Window;
 use crate::history::{Change, History, Transaction, connect};
 use crate::{Micros, Position, Query};
@@ -37,6 +41,8 @@ pub(crate) struct Step {
     pub changes: BTreeMap<String, Option<Arc<Row>>>,
     /// From here to the next step the query has no result, since it names something that does not exist.
     pub is_refused: bool,
+    /// If it is a tick of `now()`, it can come at any position after this one, up to `position`.
+    pub tick_after: Option<Position>,
 }
 
 /// A query, and the versions that it returns where the replay has got to.
@@ -168,7 +174,14 @@ impl<'a> Follower<'a> {
         }
         let (position, committed_at, xid) = turnover.commit;
         if !changes.is_empty() {
-            self.steps.push(Step { position, xid, committed_at, changes, is_refused: false });
+            self.steps.push(Step {
+                position,
+                xid,
+                committed_at,
+                changes,
+                is_refused: false,
+                tick_after: None,
+            });
         }
     }
 }
@@ -198,12 +211,36 @@ pub(crate) async fn answers(
     histories: &[History],
     queries: &[&Query],
 ) -> Result<Vec<Vec<Vec<Step>>>> {
-    let (noted, replayed): (Vec<&Query>, Vec<&Query>) = queries.iter().partition(|query| query.is_noted());
-    let mut all = Vec::new();
-    for (history, replayed) in histories.iter().zip(replay_each(url, histories, &replayed).await?) {
-        let (mut noted, mut replayed) = (history.notes.steps(&noted)?.into_iter(), replayed.into_iter());
-        let next = |query: &&Query| if query.is_noted() { noted.next() } else { replayed.next() };
-        all.push(queries.iter().filter_map(next).collect());
+    let (indexes, noted): (Vec<usize>, Vec<&Query>) =
+        queries.iter().enumerate().filter(|(_, query)| query.is_noted()).unzip();
+    let notes = histories.iter().map(|history| history.notes.steps(&noted)).collect::<Result<_>>()?;
+    let parts = parts::parts(histories, queries);
+    let replayed = try_join_all(parts.iter().map(|part| replay_part(url, histories, part, queries))).await?;
+    let mut all = vec![vec![Vec::new(); queries.len()]; histories.len()];
+    for (indexes, answers) in parts.iter().map(|part| &part.queries).zip(replayed).chain([(&indexes, notes)])
+    {
+        for (of_history, answers) in all.iter_mut().zip(answers) {
+            indexes.iter().zip(answers).for_each(|(&index, steps)| of_history[index] = steps);
+        }
+    }
+    Ok(all)
+}
+
+async fn replay_part(
+    url: &str,
+    whole: &[History],
+    part: &Part<'_>,
+    queries: &[&Query],
+) -> Result<Vec<Vec<Vec<Step>>>> {
+    let mut histories: Vec<_> = whole.iter().map(|history| part.of(history)).collect();
+    if part.queries.iter().any(|&index| queries[index].is_timed()) {
+        histories.iter_mut().for_each(|history| clock::add_ticks(history, whole[0].began_at));
+    }
+    let queries: Vec<_> =
+        part.queries.iter().map(|&index| clock::reading_the_table(queries[index])).collect();
+    let mut all = replay_each(url, &histories, &Vec::from_iter(&queries)).await?;
+    for (answers, history) in all.iter_mut().zip(&histories) {
+        answers.iter_mut().for_each(|steps| clock::mark_ticks(steps, history));
     }
     Ok(all)
 }
@@ -214,7 +251,9 @@ async fn replay_each(url: &str, histories: &[History], queries: &[&Query]) -> Re
         // After a restore the beginning is the previous history's, whose answers are known.
         let previous = histories[..index].last().map_or(&[][..], |previous| &previous.transactions);
         let pairs = previous.iter().zip(&history.transactions);
-        let known = pairs.take_while(|(one, other)| one.identity() == other.identity()).count();
+        let alike = pairs.take_while(|(one, other)| one.identity() == other.identity()).count();
+        // A tick has the position of a later commit, which need not be shared.
+        let known = previous[..alike].iter().rposition(|it| it.xid != 0).map_or(0, |last| last + 1);
         let mut answers = replay_on_a_copy(url, history, known, queries).await?;
         if let Some(fork) = previous[..known].last() {
             for (steps, earlier) in answers.iter_mut().zip(&all[index - 1]) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use sv_checker::{Kind, NOTE, Nodes, Query, Transport, now};
+use sv_checker::{Kind, NOTE, Query, Transport, now};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 
@@ -17,7 +17,7 @@ pub use self::catalogue::{CATALOGUE, Operation};
 use crate::health::ALARM;
 use crate::role::{ROLE, Role};
 use crate::world::World;
-use crate::{articles, cards};
+use crate::{access, articles, cards};
 
 /// How long the open write holds up a command that waits for it.
 const OPEN_FOR: Duration = Duration::from_millis(250);
@@ -235,7 +235,7 @@ async fn expect_alarm(world: &mut World) -> Result<()> {
 }
 
 fn add_new_clients(world: &mut World) -> Result<()> {
-    let nodes = Nodes::new(world.cluster.serve_urls(), world.recorder.clone())?;
+    let nodes = access::nodes(world.cluster.serve_urls(), world.recorder.clone())?;
     for _ in 0..10 {
         let label = world.random.random_range(1000..1_000_000);
         let client = nodes.client(&Query::new("tasks", "label_id = $1").param(label), Transport::LongPoll);

@@ -1,0 +1,83 @@
+//! Asks the round's own nodes for what they must refuse, whatever has failed.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use jsonwebtoken::get_current_timestamp;
+use rand::seq::IndexedRandom;
+use sv_checker::{Kind, Position};
+use tokio::task::JoinSet;
+
+use super::{SECRET, TOKEN_KEY, TOKEN_SECONDS, http, signed_token, token};
+use crate::violations::Violations;
+
+const EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct Guards {
+    pub nodes: Vec<String>,
+    /// A position from before any stream that is begun here, and from which the nodes have the history.
+    pub past: Position,
+    /// The parameter that has the secret. Only `secret` makes a stream signed.
+    pub secret_name: &'static str,
+    pub violations: Violations,
+}
+
+impl Guards {
+    /// Goes on until the result is dropped.
+    pub fn watch(nodes: Vec<String>, past: Position, violations: Violations) -> JoinSet<()> {
+        let guards = Self { nodes, past, secret_name: "secret", violations };
+        JoinSet::from_iter([async move {
+            loop {
+                tokio::time::sleep(EVERY).await;
+                // A node that cannot answer has given nothing away.
+                let _ = guards.try_each().await;
+            }
+        }])
+    }
+
+    pub(super) async fn try_each(&self) -> Result<()> {
+        let http = http()?;
+        let get = |path: &str, token: Option<String>| {
+            let request =
+                http.get(format!("{}{path}", self.nodes.choose(&mut rand::rng()).expect("there is one")));
+            token.into_iter().fold(request, |request, token| request.bearer_auth(token))
+        };
+        let (named, now) = ("/v1/shapes/people?where=id<9", get_current_timestamp());
+        let proxied = format!("/v1/shape?table=people&where=id<9&{}={SECRET}", self.secret_name);
+        let forged = signed_token(0, &TOKEN_KEY.to_uppercase(), now + TOKEN_SECONDS);
+        let first_syncs = [
+            ("no token", named, None),
+            ("an expired token", named, Some(signed_token(0, TOKEN_KEY, now - TOKEN_SECONDS))),
+            ("a token under another key", named, Some(forged)),
+            ("a token in place of the secret", "/v1/shape?table=people", Some(token(0))),
+        ];
+        for (what, path, token) in first_syncs {
+            self.expect_refusal(what, get(path, token).query(&[("offset", "-1")])).await?;
+        }
+        for (path, token_of_user) in [(named, Some(token(0))), (&proxied, None)] {
+            let synced = get(path, token_of_user.clone()).query(&[("offset", "-1")]).send().await?;
+            let header = |name| synced.headers().get(name).and_then(|it| it.to_str().ok()).context(name);
+            let (handle, offset) = (header("electric-handle")?, header("electric-offset")?);
+            let resume =
+                |token, offset: &str| get(path, token).query(&[("handle", handle), ("offset", offset)]);
+            if token_of_user.is_some() {
+                self.expect_refusal("another user's handle", resume(Some(token(1)), offset)).await?;
+            }
+            let early = resume(token_of_user, &format!("{}_0", self.past));
+            self.expect_refusal("an offset from before its stream began", early).await?;
+        }
+        Ok(())
+    }
+
+    async fn expect_refusal(&self, what: &str, request: reqwest::RequestBuilder) -> Result<()> {
+        let response = request.send().await?;
+        let (status, node) = (response.status().as_u16(), response.url().origin().ascii_serialization());
+        match status {
+            ..400 => self.violations.add(Kind::Leak, format!("{node} has answered a request with {what}")),
+            500 => self.violations.add(Kind::Refused, format!("{node} has given a 500 for {what}")),
+            _ => {}
+        }
+        Ok(())
+    }
+}
