@@ -100,6 +100,11 @@ It still checks every state. Some things need more than that:
 - **Tables that undergo [everyday operations](#everyday-operations)** are not replayed. Instead, every transaction on them ends by running each query on the original database, and writing the results into the log.
 - **Failovers and restores** leave the database with several histories. Everything that a client received between two refetches must fit one of those histories, whatever handles it had.
   A client may not begin in a history if it has already seen a later one, if its node started after that history was abandoned, or if that was over 12 s ago.
+- **`now()`** is a table of one row in the replay. The commit that makes it tick can be the engine's own, which the checker's slot does not see. So a tick may come at any position between
+  the two commits on the query's tables that surround its second, and never before the client's own clock has reached that second.
+- **Changed shapes.** Everything between two refetches must fit one revision that was in force when it began, and may include nothing that was committed after every node had the next.
+- **Signed streams** must begin after every transaction that a node had sent in answer to an earlier request.
+- **Refetches** need a disturbance that concerns the client, and that can give the 409's reason. Each fault excuses a number of them, such as one for each statement of a migration, and one more on an overloaded machine. Storms and scripts have no number.
 
 [The checker's own tests](../../tools/testing/checker/tests) damage a correct record in many ways, and require the checker to name each kind of damage.
 
@@ -130,6 +135,7 @@ These run beside that load:
 | windows | Sixty queries, with ties, NULLs, and text in libc and ICU order. Some moves replace all the rows of a window. Each window has three clients: a steady one, a slow one and one that keeps reconnecting. |
 | subsets | Clients that load rows on demand or progressively. Each interrupts its stream to ask for a subset about once a second. |
 | channels | Forty channels, over WebSockets and over POST, with six or seven shapes each. One shape joins late, and migrations make another refetch. Two channels in five also remove shapes, add them again, and reconnect. |
+| permissions | The nodes have a secret. A quarter of the clients' streams are signed, and the others share handles, so that they can be compared. Up to six users follow [named shapes](../../tools/testing/faults/src/access/shapes.toml) with tokens, over HTTP and on channels: narrowed, with related rows, and with `now()`. Twice a second the nodes are asked for what they must refuse, with a bad token, another user's handle or too early an offset. No token expires during a round. |
 | wide columns | A table with seven TOASTed columns. For six of them, the first query that selects, filters or orders by the column arrives during the round. |
 | streamed transactions | Every 5 s there is a transaction of over 5 MB, with nested savepoints. Most of its rows are rolled back, and one such transaction in four is aborted. |
 
@@ -144,11 +150,12 @@ The campaign then injects faults, up to four at a time, for up to 12 s:
 | promotions | A standby is promoted while the old primary is shut down, has crashed, is frozen or goes on writing, or while the standby is behind. After each round, an engine that runs as a single process is also replaced by its standby four times. |
 | storms of migrations | For 5 to 17 s, migrations follow each other with little or no pause. Half of them are [built to leave little trace](../../tools/testing/faults/src/everyday/hostile.sql) in the catalog. Only the clients of the six tables that they touch may refetch. |
 | restores | Postgres's disk goes back to a snapshot, on the same timeline. This happens in three ways: to Postgres alone; to the point where JetStream stopped saving, while every node restarts; or together with every other disk, so that only clients remember the lost commits. Postgres's WAL then grows past its old end before the engine connects. |
+| shapes | In every other episode the file of shapes is changed, and one serve node gets `SIGHUP`. |
 | everyday | One fault in three is [an everyday operation](#everyday-operations). |
 | others | A node's clock jumps. A tenth of the clients stop reading. All clients reconnect at once. |
 
 A seed fixes the faults and each writer's statements, but not their timing. A round that fails leaves its record and
-every log in `target/faults`. `make test` runs four small rounds. Since its machine may be overloaded, a change counts as late there only after 15 s and a first sync after 60 s, and a node may refuse requests.
+every log in `target/faults`. `make test` runs four small rounds. Since its machine may be overloaded, a change counts as late there only after 15 s and a first sync after 60 s, and a node may refuse requests. No fault excuses a 500 or a panic.
 
 The nodes inherit `SHAREDVIEW_*` variables from your environment, so you can try tighter limits. For example, with `SHAREDVIEW_REPLAY_AGE=40s` the saved log is too short to replace
 history that the store nodes failed to copy. Only with such a short log does the checker excuse a refetch after both copies of a shard are lost.

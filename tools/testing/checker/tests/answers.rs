@@ -155,13 +155,8 @@ async fn the_rows_that_subsets_leave_must_be_at_the_position_of_the_stream() -> 
         }
     };
     let stream = |after: usize, through: usize| {
-        let update = |commits: usize| {
-            let (transaction, mut message) = (&history.transactions[commits - 1], row(1, commits));
-            message["old_value"] = json!({"title": (commits - 1).to_string()});
-            message["headers"] = json!({"operation": "update", "lsn": transaction.position.to_string(), "txids": [transaction.xid]});
-            message
-        };
-        let messages = (after + 1..=through).map(update).chain([up_to_date(position(&history, through))]);
+        let updates = (after + 1..=through).map(|commits| update(&history, commits));
+        let messages = updates.chain([up_to_date(position(&history, through))]);
         Event::Messages(Value::from_iter(messages).to_string())
     };
     let cases = [
@@ -330,6 +325,103 @@ async fn a_400_is_judged_in_the_history_of_its_moment() -> Result<()> {
         let events = vec![response(valid.began_at, 200), (valid.began_at, synced), response(at, 400)];
         let mut record = record(&histories, events, Vec::new());
         record.clients.get_mut("one").unwrap()[0].1 = Event::Start(query.clone());
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_signed_stream_begins_after_what_any_node_had_sent() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let at = history.ended_at;
+    for (is_signed, commits, expected) in
+        [(true, COMMITS - 1, &[Kind::Stale][..]), (true, COMMITS, &[]), (false, COMMITS - 1, &[])]
+    {
+        let mut earlier = first_sync(at, &history, COMMITS);
+        let Event::Response(exchange) = &mut earlier[0].1 else { unreachable!() };
+        exchange.node = "another".to_owned();
+        let mut later = first_sync(at + 1, &history, commits);
+        later.extend(is_signed.then_some((at + 1, Event::Signed)));
+        let mut both = record(&[&history], later, Vec::new());
+        both.clients
+            .insert("two".to_owned(), record(&[&history], earlier, Vec::new()).clients["one"].clone());
+        assert_eq!(kinds(&postgres, &both).await?, expected, "{is_signed} {commits}");
+    }
+    Ok(())
+}
+
+/// The commit with this number, as the client of the whole table is sent it.
+fn update(history: &History, commits: usize) -> Value {
+    let (transaction, mut message) = (&history.transactions[commits - 1], row(1, commits));
+    message["old_value"] = json!({"title": (commits - 1).to_string()});
+    message["headers"] =
+        json!({"operation": "update", "lsn": transaction.position.to_string(), "txids": [transaction.xid]});
+    message
+}
+
+#[tokio::test]
+async fn a_shape_that_has_been_changed_gives_nothing_more_under_its_old_rule() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let (from, until) = (history.transactions[0].committed_at, history.transactions[1].committed_at);
+    let (before, after) = (from - 1, until + 1);
+    let synced = |at, rows: &[Value]| {
+        let messages = Value::from_iter(rows.iter().cloned().chain([up_to_date(position(&history, 1))]));
+        vec![response(at, 200), (at, Event::Messages(messages.to_string()))]
+    };
+    let (old, new) = (|at| synced(at, &[row(1, 1)]), |at| synced(at, &[row(2, 0)]));
+    let sent = |commits| vec![(until, Event::Messages(json!([update(&history, commits)]).to_string()))];
+    let cases = [
+        ([old(before), sent(2), refetch(after, "other_query"), new(after)].concat(), &[][..]),
+        ([old(before), sent(2), sent(3)].concat(), &[Kind::Leak]),
+        ([old(from), refetch(from, "other_query"), new(from)].concat(), &[]),
+        ([old(before), refetch(after, "epoch"), new(after)].concat(), &[Kind::NeedlessRefetch]),
+        (old(after), &[Kind::WrongState]),
+        (new(before), &[Kind::WrongState]),
+    ];
+    for (index, (events, expected)) in cases.into_iter().enumerate() {
+        let change = Disturbance { refetches: Refetches::Revised, ..failure(from, until) };
+        let mut record = record(&[&history], events, vec![change]);
+        let query = Query::new("tasks", &format!("id = 1 + {}", Query::REVISION));
+        record.clients.get_mut("one").unwrap()[0].1 = Event::Start(Query { full_replica: true, ..query });
+        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_row_moves_at_a_tick_between_the_commits_around_its_time() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let mut history = history(&postgres).await?;
+    // Task 2 leaves at `due`, which falls between the second commit and the third.
+    let due = (history.began_at / SECOND + 2) * SECOND;
+    for (index, transaction) in history.transactions.iter_mut().enumerate() {
+        transaction.committed_at = if index < 2 { due - SECOND / 2 } else { due + SECOND / 2 };
+    }
+    history.ended_at = due + SECOND;
+    let query = Query::new("tasks", &format!("id = 1 OR now() < to_timestamp({})", due / SECOND));
+    let leaves = |position: Position| {
+        let mut message = row(2, 0);
+        message["headers"] = json!({"operation": "delete", "lsn": position.to_string(), "txids": [1]});
+        message
+    };
+    let (second, third) = (update(&history, 2), update(&history, 3));
+    let (between, wrong) = (position(&history, 2) + 8, &[Kind::WrongState][..]);
+    let cases = [
+        (due, json!([second, leaves(between), third]), &[][..]),
+        (due, json!([second, leaves(position(&history, 3)), third]), &[]),
+        (due - 1, json!([second, leaves(between)]), wrong),
+        (due, json!([leaves(position(&history, 1) + 8)]), wrong),
+        (due, json!([second, third]), wrong),
+        (due, json!([second, up_to_date(position(&history, 3))]), &[Kind::Gap]),
+    ];
+    for (index, (at, messages, expected)) in cases.into_iter().enumerate() {
+        let events =
+            [first_sync(history.began_at, &history, 1), vec![(at, Event::Messages(messages.to_string()))]];
+        let mut record = record(&[&history], events.concat(), Vec::new());
+        record.clients.get_mut("one").unwrap()[0].1 =
+            Event::Start(Query { full_replica: true, ..query.clone() });
         assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
     }
     Ok(())
