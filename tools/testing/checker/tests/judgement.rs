@@ -474,3 +474,22 @@ async fn a_response_may_leave_its_client_behind_only_to_say_once_that_changes_ar
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_migration_can_bring_rows_from_a_table_that_no_query_reads() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let source = postgres.connect().await?;
+    let schema =
+        "CREATE TABLE tasks (id int PRIMARY KEY, title text); CREATE TABLE drafts (LIKE tasks INCLUDING ALL)";
+    source.batch_execute(schema).await?;
+    let capture = Capture::begin(&postgres.url()).await?;
+    source.batch_execute("INSERT INTO drafts VALUES (1, 'Zebra')").await?;
+    let swap = "ALTER TABLE tasks RENAME TO swap; ALTER TABLE drafts RENAME TO tasks; ALTER TABLE swap RENAME TO drafts";
+    migrate(&source, swap).await?;
+    let history = capture.finish(&postgres.url()).await?;
+    let mut record =
+        record(&history, &vec![vec![task(&history, None, "insert", 1), up_to_date(history.end())]]);
+    record.clients.get_mut("one").unwrap()[0].1 = Event::Start(Query::all("tasks"));
+    assert_eq!(kinds(&postgres, &record).await?, []);
+    Ok(())
+}

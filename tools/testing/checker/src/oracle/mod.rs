@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio_postgres::{Client, Config, Statement};
 
 pub(crate) use self::clock::AFTER_THE_END;
@@ -30,6 +31,7 @@ const LONGEST_RUN: usize = 2000;
 /// After this many runs, the windows are worked out and compared with Postgres's own `ORDER BY … LIMIT`.
 const RUNS_BETWEEN_SORTS: usize = 200;
 const MOST_CONNECTIONS: usize = 8;
+const PARTS_AT_ONCE: usize = 3;
 
 /// How one transaction changed a query's result. The first step, at position 0, is the result at the start.
 #[derive(Clone, Debug)]
@@ -215,7 +217,8 @@ pub(crate) async fn answers(
         queries.iter().enumerate().filter(|(_, query)| query.is_noted()).unzip();
     let notes = histories.iter().map(|history| history.notes.steps(&noted)).collect::<Result<_>>()?;
     let parts = parts::parts(histories, queries);
-    let replayed = try_join_all(parts.iter().map(|part| replay_part(url, histories, part, queries))).await?;
+    let replays = Vec::from_iter(parts.iter().map(|part| replay_part(url, histories, part, queries)));
+    let replayed: Vec<_> = stream::iter(replays).buffered(PARTS_AT_ONCE).try_collect().await?;
     let mut all = vec![vec![Vec::new(); queries.len()]; histories.len()];
     for (indexes, answers) in parts.iter().map(|part| &part.queries).zip(replayed).chain([(&indexes, notes)])
     {

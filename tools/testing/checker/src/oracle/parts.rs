@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use crate::Query;
-use crate::history::{History, Table, Transaction};
+use crate::history::{Change, History, Table, Transaction};
 
 /// Some queries, by their indexes, and every table that they read.
-#[derive(Default)]
 pub(super) struct Part<'a> {
     pub queries: Vec<usize>,
     tables: BTreeSet<&'a str>,
@@ -16,16 +15,26 @@ pub(super) struct Part<'a> {
 pub(super) fn parts<'a>(histories: &'a [History], queries: &[&Query]) -> Vec<Part<'a>> {
     let names: BTreeSet<_> =
         histories.iter().flat_map(|it| &it.before).map(|table| &table.name[..]).collect();
+    let such = |test: &dyn Fn(&str) -> bool| names.iter().copied().filter(|name| test(name)).collect();
+    let replayed = queries.iter().enumerate().filter(|(_, query)| !query.is_noted());
+    let of_queries =
+        replayed.map(|(index, query)| Part { queries: vec![index], tables: such(&|name| query.reads(name)) });
+    // A migration can move rows between the tables that it names.
+    let changes = histories.iter().flat_map(|it| &it.transactions).flat_map(|it| &it.changes);
+    let of_migrations = changes.filter_map(|change| {
+        let Change::Migration(sql) = change else { return None };
+        Some(Part { queries: Vec::new(), tables: such(&|name| sql.contains(name)) })
+    });
     let mut parts = Vec::<Part>::new();
-    for (index, query) in queries.iter().enumerate().filter(|(_, query)| !query.is_noted()) {
-        let read: BTreeSet<_> = names.iter().copied().filter(|name| query.reads(name)).collect();
-        let mut joined = Part { queries: vec![index], tables: read.clone() };
-        for part in parts.extract_if(.., |part| !part.tables.is_disjoint(&read)) {
+    for mut joined in of_queries.chain(of_migrations) {
+        let own = joined.tables.clone();
+        for part in parts.extract_if(.., |part| !part.tables.is_disjoint(&own)) {
             joined.queries.extend(part.queries);
             joined.tables.extend(part.tables);
         }
         parts.push(joined);
     }
+    parts.retain(|part| !part.queries.is_empty());
     parts
 }
 
