@@ -211,7 +211,7 @@ async fn known_issue_a_pacing_reader_that_begins_far_behind_is_waited_for() {
 
     let log = open(directory.path()).await;
     let mut writer = Writer::take_over(&*log).await.unwrap();
-    assert!(matches!(Reader::new(&*log, place.clone()).next().await, LogEvent::Batch(_)));
+    assert!(matches!(Reader::new(&*log, place).next().await, LogEvent::Batch(_)));
     let mut reader = Reader::new(&*log.paced(), place);
     writer.row_bytes = 20_000;
     (0..150).for_each(|_| writer.publish(1));
