@@ -1,6 +1,6 @@
 # A write is applied as another issuer's user
 
-A model's review of the clients and connectors at `ccd6d130` found this. Its script is [`browsers/write-is-applied-as-another-issuers-user`](../../tests/known-issues/browsers/write-is-applied-as-another-issuers-user.mjs).
+A model's review of the clients and connectors at `ccd6d130` found this. Its script is `browsers/write-is-applied-as-another-issuers-user`.
 
 ## How it shows
 
@@ -10,4 +10,14 @@ With `organizationClaims`, two users of one device have the same `sub` from diff
 
 The option's verdict on every claim that it does not list, `iss` included, is that it does not matter. `isSameUser` in `writes/author.ts` goes by that.
 
-Open.
+## Fix
+
+`isSameUser` compares `iss` whatever the option lists.
+
+## Cost and limits
+
+Without `user`, the option no longer carries pending writes across a change of issuer. They wait for a token of their own, and `onError` is told. An earlier test used the option for that, and now changes only another claim.
+
+## Test
+
+In `clients/typescript/test/outbox.test.ts`: "another issuer's user is another user, whichever claims the app names".

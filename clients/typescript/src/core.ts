@@ -262,7 +262,7 @@ export class Core {
         })
         const { handle, relations } = saved
         const groups = Groups.restored(key, this.state)
-        Object.assign(this.#newLife(query), { stage: "member", isWhole: false, handle, relations, parts, groups })
+        this.#newLife(query, { stage: "member", isWhole: false, handle, relations, parts, groups })
         this.#hasNewCheckpoint = true
       }
       // No listener may see what is about to be withdrawn, so the store alone is told of that.
@@ -346,9 +346,9 @@ export class Core {
     }
   }
 
-  #newLife(query: QueryRecord): Life {
+  #newLife(query: QueryRecord, start?: Partial<Life>): Life {
     const id = ++this.#lastId
-    query.life = { id, query, stage: "fetching", offset: "-1", parts: [], aside: [], isWhole: true }
+    query.life = { id, query, stage: "fetching", offset: "-1", parts: [], aside: [], isWhole: true, ...start }
     this.#lives.set(id, query.life)
     return query.life
   }
@@ -357,7 +357,7 @@ export class Core {
   #begin(query: QueryRecord, start?: Partial<Life>) {
     this.#end(query)
     if (!this.#isRestored) return
-    if (this.#lives.size < MAX_SHAPES) this.#fetch(Object.assign(this.#newLife(query), start))
+    if (this.#lives.size < MAX_SHAPES) this.#fetch(this.#newLife(query, start))
     else this.#fail(query, new QueryError("a client can have at most 1,000 queries: close some, or use two", 400))
   }
 
@@ -379,11 +379,11 @@ export class Core {
   }
 
   #fetch(life: Life, { failures, refusals }: Pick<QueryRecord, "failures" | "refusals"> = life.query) {
-    const { id, query, handle, offset, growsFrom } = life
-    const { spare } = query
+    const { id, handle, offset, growsFrom } = life
+    const { key, spare } = life.query
     life.stage = "fetching"
     life.aside = []
-    this.#effects.push({ type: "fetch", id, query: query.key, handle, offset, growsFrom, spare, failures, refusals })
+    this.#effects.push({ type: "fetch", id, query: key, handle, offset, growsFrom, spare, failures, refusals })
   }
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {

@@ -63,7 +63,7 @@ export async function ask(fetch: Fetch, { id, query, url, init, patience, signal
   }
 }
 
-function interpret(id: number, query: QueryKey, { status, headers }: Response, text: string): Answer {
+function interpret(id: number, query: QueryKey, { status, headers, redirected }: Response, text: string): Answer {
   if (status !== 200) {
     const retryAfter = Math.min(Number(headers.get("retry-after")) || 0, 60) * 1000
     return { ...refusal(id, status, lenientJson(text), Object.fromEntries(headers)), retryAfter }
@@ -74,7 +74,8 @@ function interpret(id: number, query: QueryKey, { status, headers }: Response, t
   const given = handle && offset && JSON.parse(text)
   // A long schema or ticket comes beside the body, if the request allows that.
   const schema = given && (given.schema ?? JSON.parse(header!))
-  if (!schema) return refusal(id, 400, `the response is not a shape's. ${hint}`)
+  // A proxy may deny its user by a redirect to its sign-in page.
+  if (!schema) return refusal(id, redirected ? 401 : 400, `the response is not a shape's. ${hint}`)
   const { body = given, ticket = headers.get("sharedview-ticket") } = given
   if (isProxied(query) && !ticket) {
     return refusal(id, 400, `no ticket came: set --ticket-lifetime, and have the proxy add ticket_for. ${hint}`)

@@ -671,6 +671,22 @@ story("a query that a migration has ended comes back with its shape", async (wor
   await world.agrees(10_000)
 })
 
+story("a proxy's redirect to its sign-in page is a denial, and the query does not ask again", async (world) => {
+  let [isSignedOut, requests] = [false, 0]
+  const signInPage = () => Object.defineProperty(new Response("<!doctype html>"), "redirected", { value: true })
+  const fetch = async (url: string, init: RequestInit) =>
+    isSignedOut && url.startsWith(PROXY) && ++requests ? signInPage() : world.engine.fetch(url, init)
+  world.start({ fetch })
+  const query = world.open("mine", { isProxied: true })
+  await world.agrees()
+  isSignedOut = true
+  await world.run(TICKET_LIFETIME)
+  isSignedOut = false
+  await world.run(TICKET_LIFETIME)
+  assert.deepEqual([query.status, query.rows, requests], ["error", [], 2])
+  await assert.rejects(query.ready, { status: 401 })
+})
+
 story("a query whose proxy has refused a ticket comes back when it gives one", async (world) => {
   const query = world.open("mine", { isProxied: true })
   await world.agrees()

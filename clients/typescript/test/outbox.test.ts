@@ -59,9 +59,18 @@ story("a claim that differs in every token holds no write, nor does one that the
   const page = await writeOffline(api, api.open(ADA, { token: () => tokenFor({ ...ADA, count: count++ }) }))
   await goOnline(api, [1])
   page.crash()
-  ;(await writeOffline(api, api.open({ ...ADA, theme: "dark", iss: "old" }))).crash()
-  api.open({ ...ADA, theme: "light", iss: "new" }, {}, { organizationClaims: ["company"] })
+  ;(await writeOffline(api, api.open({ ...ADA, theme: "dark" }))).crash()
+  api.open({ ...ADA, theme: "light" }, {}, { organizationClaims: ["company"] })
   await goOnline(api, [1, 2])
+})
+
+story("another issuer's user is another user, whichever claims the app names", async (api) => {
+  const page = api.open({ ...ADA, iss: "staff" }, {}, { organizationClaims: ["company"] })
+  ;(await writeOffline(api, page)).become({ ...ADA, iss: "guests" })
+  await goOnline(api, [])
+  assert.deepEqual(page.pending, [])
+  page.become({ ...ADA, iss: "staff" })
+  await goOnline(api, [1])
 })
 
 story("the app can name a claim that would not count, at any depth", async (api) => {

@@ -255,6 +255,68 @@ tabStory("a tab with a good token takes over from one whose token has expired", 
   await browser.agrees(5000)
 })
 
+const expiringIn = (seconds: number) => ({ token: tokenOf("ada", { exp: Math.floor(Date.now() / 1000) + seconds }) })
+
+for (const [when, seconds, isHidden] of [
+  ["has expired", -1, false],
+  ["expires", 6, false],
+  ["expires while the tab is hidden", 6, true],
+] as const) {
+  tabStory(`a tab loses no rows and has no error if the leader's token ${when}`, async (browser, ...tabs) => {
+    for (const tab of tabs) tab.crash()
+    browser.open("ada", ["mine"], expiringIn(seconds)).judge = () => {}
+    await browser.world.run(3000)
+    const tab = browser.open("ada", ["mine"])
+    tab.document.hidden = isHidden
+    for (const query of tab.queries) query.subscribe(({ error }) => assert.equal(error, undefined))
+    await browser.agrees(8000)
+    assert(tab.isConnected)
+  })
+}
+
+for (const [kind, token] of Object.entries({
+  "has expired": () => expiringIn(-1).token,
+  "is refused, although it has not expired": () => `${tokenOf("ada")}.refused`,
+})) {
+  tabStory(`an outage does not leave the lead with a tab whose token ${kind}`, async (browser, ...tabs) => {
+    for (const tab of tabs) tab.crash()
+    const { engine, clock } = browser.world
+    const authorize = engine.authorize.bind(engine)
+    engine.authorize = (path, given) => (given?.endsWith(".refused") ? undefined : authorize(path, given))
+    const good = browser.open("ada", ["mine"])
+    await browser.agrees()
+    good.judge = browser.open("ada", ["mine"], { token: token() }).judge = () => {}
+    await browser.agrees()
+    for (let time = 0; time < 10_000; time += 200, await clock.pass(200))
+      for (const link of [...engine.links]) link.cut()
+    await browser.agrees(20_000)
+    assert(good.isConnected)
+  })
+}
+
+tabStory("a start erases no rows while the sign-in library has yet to name the user", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  const start = (found?: string) => {
+    let user: string | undefined
+    const loaded = new Promise((resolve) => setTimeout(resolve, 1000)).then(() => (user = found))
+    return browser.open("ada", found ? ["mine"] : [], {
+      user: () => user,
+      token: () => loaded.then((it) => it && tokenOf(it)),
+    })
+  }
+  const first = start("ada")
+  await browser.agrees(3000)
+  first.crash()
+  const { firstSyncs } = browser.world
+  const second = start("ada")
+  await browser.agrees(3000)
+  assert.equal(browser.world.firstSyncs, firstSyncs)
+  second.crash()
+  start()
+  await browser.world.run(3000)
+  assert.equal(browser.records.byOwner.size, 0, "they outlast a sign-out")
+})
+
 tabStory("signing out in a follower erases the store, and the leader notices", async (browser, leader, follower) => {
   leader.user = undefined
   leader.judge = () => {}

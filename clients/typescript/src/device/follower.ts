@@ -4,6 +4,7 @@
 // from what the tab has shown. Otherwise it keeps its rows, which are exact at their own position.
 
 import type { QueryKey } from "../delta.js"
+import { claimsOf } from "../identity.js"
 import type { Timer } from "../timing.js"
 import { isHidden, type Report, type Request } from "./messages.js"
 import type { Session } from "./session.js"
@@ -15,6 +16,8 @@ const [SILENT_TICKS, USELESS_TICKS] = [4, 8]
 /** A leader that still answers after so many ticks has done the work of taking over. */
 const SETTLING_TICKS = 4
 const REPORTS_PER_REQUEST = 100
+
+const hasPassed = (expiry = Infinity) => expiry * 1000 <= Date.now()
 
 export interface FollowerEvents {
   send(request: Request): void
@@ -47,6 +50,9 @@ export class Follower {
   #uselessness?: number
   /** Whether this tab has led since the leader was last well. If so, it would do no better. */
   #hasTried = false
+  /** Whether its own token was then refused. If not, it would do better than a leader whose token is. */
+  #wasDenied = false
+  #isTakingOver = false
 
   constructor(
     private readonly session: Session,
@@ -55,6 +61,9 @@ export class Follower {
   ) {}
 
   start() {
+    const { core, open } = this.session.client
+    if (core.isLeading) this.#wasDenied = [...open().keys()].some((key) => core.error(key)?.status === 401)
+    this.#isTakingOver = false
     clearTimeout(this.#timer)
     ;[this.#silence, this.#age, this.#uselessness] = [0, 0, undefined]
     this.#timer = setTimeout(() => this.#tick(), TICK * (1 + Math.random()))
@@ -104,6 +113,15 @@ export class Follower {
     this.session.follow()
     this.#silence = 0
     if (!this.session.organization.admits(report.author)) return
+    // What the engine does to a leader for its expired token is not this tab's to show.
+    const { token } = this.session.client
+    if (hasPassed(report.expiry) && token.text && !this.#hasExpired) {
+      if (!this.#isTakingOver) this.events.takeOver()
+      this.#isTakingOver = true
+      this.#last = undefined
+      return
+    }
+    const mayHaveBetterToken = hasPassed(report.expiry) && token.answers + token.misses === 0
     const isNext = run === this.#last?.run && number === this.#last.number + 1 && !this.#hasCrossed(report)
     const isWelcome = isNext || this.#losesNothingBy(report)
     const isApplied = isNext || (isWelcome && number === 0)
@@ -113,7 +131,7 @@ export class Follower {
       this.#wholes++
       this.#send()
     } else if (number % REPORTS_PER_REQUEST === REPORTS_PER_REQUEST - 1) this.#send()
-    const failures = report.version === this.#version ? report.missing : undefined
+    const failures = report.version === this.#version && !mayHaveBetterToken ? report.missing : undefined
     const copy = isApplied && { changes, resume, isWhole: number === 0, isLive, isCheckpoint }
     this.session.client.dispatch({ type: "copy", failures, ...copy })
     this.#uselessness = this.#isLeaderStuck(report) || (isLive && !isWelcome) ? (this.#uselessness ?? 0) : undefined
@@ -140,10 +158,15 @@ export class Follower {
   /** The fault may be the leader's own, such as a token that has expired, or timers that hardly run. */
   #isLeaderStuck(report: Report): boolean {
     const hasRows = this.session.client.core.state.results.size > 0
-    const isRefused = [...report.missing.values()].some((it) => it?.status === 401 || it?.status === 503)
-    const isUnwell = isRefused || (hasRows && !report.isLive)
-    if (report.isLive && !isUnwell && report.missing.size === 0) this.#hasTried = false
-    return isUnwell && !isHidden() && (report.isHidden || !this.#hasTried)
+    const statuses = Array.from(report.missing.values(), (it) => it?.status)
+    const isUnwell = statuses.includes(401) || statuses.includes(503) || (hasRows && !report.isLive)
+    if (report.isLive && !isUnwell && report.missing.size === 0) this.#hasTried = this.#wasDenied = false
+    if (!isUnwell || isHidden() || (this.#hasExpired && !hasPassed(report.expiry))) return false
+    return report.isHidden || !this.#hasTried || (statuses.includes(401) && !this.#wasDenied)
+  }
+
+  get #hasExpired(): boolean {
+    return hasPassed(claimsOf(this.session.client.token.text)?.exp)
   }
 
   #tick() {

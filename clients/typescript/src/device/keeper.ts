@@ -96,6 +96,8 @@ class Keeper implements Attachment {
     const { ownership, token } = this.client
     if (this.#isClosed) return
     const identity = ownership.account ?? rightsOf(token.text)
+    // A session erases other users' rows, and `user` cannot wait for the sign-in library as `token` can.
+    if (identity === "user null" && this.#identity === undefined && token.answers === 0) return
     const [former, bound] = [this.#user, this.#session?.user]
     this.#user = user ?? former
     const isOther = identity !== this.#identity
@@ -165,6 +167,7 @@ class Keeper implements Attachment {
   #askForToken(failures: number) {
     if (this.#isClosed) return
     this.client.token.update().catch(() => {
+      this.client.ownership.identify()
       if (this.#identity !== undefined || this.#isClosed) return
       this.#timer = setTimeout(() => this.#askForToken(failures + 1), backOff(failures))
     })

@@ -2,6 +2,7 @@
 
 import type { Failure } from "../core.js"
 import type { QueryKey, RowKey } from "../delta.js"
+import { claimsOf } from "../identity.js"
 import type { Changes, Edit, State } from "../state.js"
 import type { Publication } from "./attachment.js"
 import { isHidden, type Report, type Request } from "./messages.js"
@@ -110,6 +111,7 @@ export class Leader {
       number: tab.number++,
       resume,
       author: this.session.organization.author(),
+      expiry: claimsOf(this.session.client.token.text)?.exp,
       isLive: core.status(results.keys().next().value!) === "live",
       isHidden: isHidden(),
       version: tab.request.version,

@@ -49,6 +49,8 @@ export interface Report {
   resume: ResumeToken
   /** What the leader's token says, if the tabs are grouped by the app's `user`. */
   author?: Author
+  /** When the leader's token expires, in seconds. */
+  expiry?: number
   isLive: boolean
   isCheckpoint: boolean
   /** A browser slows the timers of a hidden tab, to as little as one a minute. */

@@ -95,10 +95,10 @@ const isPartOf = (part: unknown, whole: unknown) =>
   Array.isArray(part) && Array.isArray(whole) && part.length > 0 && part.every((item) => whole.includes(item))
 
 /** Whether the author's writes are the present user's to see, to cancel and to erase. */
-export function isSameUser(author: Author, present: Author, verdicts: Verdicts): boolean {
+export function isSameUser(author: Author, present: Author): boolean {
   if (author.user && present.user) return author.user === present.user
   if (author.subject !== present.subject) return false
-  if (author.subject !== undefined) return !differences(author, present, verdicts).includes("/iss")
+  if (author.subject !== undefined) return !differences(author, present, () => true).includes("/iss")
   if (author.claims && present.claims) return differences(author, present, () => true).length === 0
   return !author.claims && !present.claims && author.user === present.user
 }

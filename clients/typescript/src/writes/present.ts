@@ -85,7 +85,7 @@ export class Present {
   }
 
   owns(author: Author): boolean {
-    return this.identity !== undefined && !this.isNobody && isSameUser(author, this.viewer, this.#verdicts)
+    return this.identity !== undefined && !this.isNobody && isSameUser(author, this.viewer)
   }
 
   /** Whether writes that are not the present user's may yet be this person's, from before a change of the app. */

@@ -38,7 +38,7 @@ const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, 
 /// when a proxy allows credentials.
 const EXPOSED: HeaderValue = HeaderValue::from_static(
     "electric-handle,electric-offset,electric-schema,electric-cursor,electric-up-to-date,electric-snapshot,\
-     retry-after,sharedview-ticket",
+     retry-after,sharedview-refetch-reason,sharedview-ticket",
 );
 /// A preflight's list of headers is echoed, unless it is longer than this.
 const MAX_ECHO_BYTES: usize = 2048;

@@ -206,8 +206,14 @@ async fn browsers_and_caches() {
     assert_eq!((preflight.status, preflight.header("access-control-allow-headers")), (204, "authorization"));
     let head = world.client.request("HEAD", path, "").await;
     assert!(head.body.is_empty() && head.headers.contains_key("electric-handle"));
-    let mut ours = head.headers.keys().map(|name| name.as_str()).filter(|name| name.starts_with("electric-"));
-    assert!(ours.all(|name| head.header("access-control-expose-headers").contains(name)));
+    let refetch = world.shape("table=tasks&offset=0_0&handle=unknown").await;
+    assert!(refetch.headers.contains_key("sharedview-refetch-reason"));
+    for page in [head, refetch] {
+        let names = page.headers.keys().map(|name| name.as_str());
+        for name in names.filter(|name| name.starts_with("electric-") || name.starts_with("sharedview-")) {
+            assert!(page.header("access-control-expose-headers").contains(name), "{name}");
+        }
+    }
 
     for (filter, last) in [("true", 2000), ("id+BETWEEN+1+AND+50", 50)] {
         let page = world
