@@ -21,10 +21,9 @@ import { type Host, LiveQuery, listen } from "./query.js"
 import { isRelationKey } from "./related.js"
 import { Results } from "./results.js"
 import { Saver } from "./saver.js"
-import { sleep, type Timer } from "./timing.js"
+import { MAX_TIME, sleep, type Timer } from "./timing.js"
 
-/** In milliseconds. A timer that is set for longer fires at once. */
-const MAX_TIME = 2 ** 31 - 1
+/** In milliseconds. */
 const PATIENCE = 2000
 /** How long a saved query stays live if the app does not open it. */
 const SAVED_QUERY_TIME = 30_000

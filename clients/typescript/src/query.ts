@@ -6,9 +6,12 @@ import type { QueryKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
 import { Nest, resultKeys } from "./related.js"
 import type { Results, Rows } from "./results.js"
-import type { Result } from "./state.js"
+import type { Result, State } from "./state.js"
 
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
+
+/** All that a query needs of an overlay to give a snapshot. */
+export type Guesses = Pick<Overlay, "hasGuesses" | "rowsOf">
 
 /** Lays pending writes over the published state. It is only a type, so an app that has no writes bundles none of that. */
 export interface Overlay {
@@ -16,9 +19,12 @@ export interface Overlay {
   readonly revision: number
   /** No rows may be shown for now. */
   readonly isLoading: boolean
-  readonly pending: readonly unknown[]
+  /** It is not known yet which writes the rows include, so a new one could make it `isLoading`. */
+  readonly mayHideRows: boolean
   readonly hasGuesses: boolean
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
+  /** Lays the writes that are made here from now on over a state that never changes, and so never includes them. */
+  over(state: State, results: Results): Guesses
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void
   /** The user may have changed, which is known when the app's `token` has answered. */

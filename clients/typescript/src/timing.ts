@@ -1,5 +1,8 @@
 export type Timer = ReturnType<typeof setTimeout>
 
+/** In milliseconds. A timer that is set for longer fires at once. */
+export const MAX_TIME = 2 ** 31 - 1
+
 /**
  * How many milliseconds to wait after so many failures in a row.
  *

@@ -121,7 +121,7 @@ export class Leader {
   }
 }
 
-function wholeOf({ results, rows }: State): Changes {
+export function wholeOf({ results, rows }: State): Changes {
   return new Map(
     Array.from(results, ([query, { saved, members }]) => {
       const edits = new Map<RowKey, Edit>()

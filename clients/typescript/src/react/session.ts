@@ -3,7 +3,7 @@
 
 import type { Client, Query, Snapshot } from "../api.js"
 import type { LiveClient } from "../client.js"
-import type { Timer } from "../timing.js"
+import { MAX_TIME, type Timer } from "../timing.js"
 import { ServerPage } from "./server-page.js"
 
 export const LOADING: Snapshot<never> = Object.freeze({
@@ -14,7 +14,6 @@ export const LOADING: Snapshot<never> = Object.freeze({
 
 /** A search box makes a query for each key that is pressed, and a user may have only 100 by default. */
 const MOST_KEPT = 20
-const MAX_TIME = 2 ** 31 - 1
 
 export type Opener = (client: Client) => Query
 
@@ -39,11 +38,11 @@ export class Session {
   }
 
   rendered(key: string, open: Opener): Snapshot {
-    return this.#page?.rendered(key, open) ?? LOADING
+    return this.#page?.hydrate(key, open) ?? LOADING
   }
 
   snapshot(key: string, open: Opener): Snapshot {
-    return this.#page?.isShown ? this.rendered(key, open) : (this.query(key)?.snapshot ?? LOADING)
+    return this.#page?.snapshot(key, open) ?? this.query(key)?.snapshot ?? LOADING
   }
 
   subscribe(key: string, open: Opener, listener: () => void): () => void {
@@ -82,6 +81,7 @@ export class Session {
     clearTimeout(this.#kept.get(key))
     this.#kept.delete(key)
     this.#open.delete(key)
+    this.#page?.closed(key)
     query?.close()
     if (this.#open.size > 0) return
     this.#stopWatching?.()

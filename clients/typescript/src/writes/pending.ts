@@ -7,8 +7,9 @@ import type { Client } from "../api.js"
 import type { QueryKey } from "../delta.js"
 import type { ClientParts } from "../device/attachment.js"
 import type { Records } from "../device/records.js"
-import { listen, type Overlay } from "../query.js"
-import type { Rows } from "../results.js"
+import { type Guesses, listen, type Overlay } from "../query.js"
+import type { Results, Rows } from "../results.js"
+import type { State } from "../state.js"
 import type { Guess, PendingWrite, Tables, Write, Writes, WritesOptions, WritesSnapshot } from "./api.js"
 import { Refusal } from "./api.js"
 import { pack, unpack } from "./args.js"
@@ -185,8 +186,11 @@ export class PendingWrites implements Writes, Overlay {
   /** Rows cannot be shown while it is not known which writes are pending, or which of those they include. */
   get isLoading(): boolean {
     if (this.#floor?.hidesRows) return true
-    if (this.#writers.areKnown || this.#writers.error) return false
-    return this.#guessed.some((entry) => !this.#recent.has(entry))
+    return this.mayHideRows && this.#guessed.some((entry) => !this.#recent.has(entry))
+  }
+
+  get mayHideRows(): boolean {
+    return !this.#writers.areKnown && !this.#writers.error
   }
 
   get hasGuesses(): boolean {
@@ -195,8 +199,30 @@ export class PendingWrites implements Writes, Overlay {
 
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows {
     if (this.#guessed.length === 0) return confirmed
-    this.#draft ??= this.#replay()
+    this.#draft ??= this.#replay(this.parts.core.state, this.#guessed)
     return this.#placing.rowsOf(key, isRaw, confirmed, this.#draft)
+  }
+
+  over(state: State, results: Results): Guesses {
+    const placing = new Placing(state, results)
+    // No write is sent before the writers are known.
+    const earlier = new Set(this.#writers.areKnown ? this.#outbox.entries : [])
+    let [entries, draft]: [Entry[], Draft?] = [[]]
+    const update = () => {
+      const own = this.#guessed.filter((entry) => this.#outbox.isOwn(entry) && !earlier.has(entry))
+      const present = [...new Set([...entries.filter((entry) => this.#isApplied(entry)), ...own])]
+      if (!isSame(present, entries)) [entries, draft] = [present, undefined]
+      return entries
+    }
+    return {
+      get hasGuesses() {
+        return update().length > 0
+      },
+      rowsOf: (key, isRaw, confirmed) => {
+        draft ??= this.#replay(state, entries)
+        return placing.rowsOf(key, isRaw, confirmed, draft)
+      },
+    }
   }
 
   published(haveRowsChanged: boolean) {
@@ -427,10 +453,14 @@ export class PendingWrites implements Writes, Overlay {
     this.revision++
   }
 
-  #replay(): Draft {
-    const { core, options } = this.parts
-    const draft = new Draft(core.state, options.raw ? undefined : (options.parsers ?? {}))
-    for (const entry of this.#guessed) {
+  #isApplied(entry: Entry): boolean {
+    return this.#outcomes.has(entry) && this.#outcomes.get(entry) === undefined
+  }
+
+  #replay(state: State, entries: readonly Entry[]): Draft {
+    const { options } = this.parts
+    const draft = new Draft(state, options.raw ? undefined : (options.parsers ?? {}))
+    for (const entry of entries) {
       const { id, name, args } = this.#unpack(entry)
       try {
         draft.begin(id)

@@ -2,10 +2,12 @@
 
 import assert from "node:assert/strict"
 import { before, type TestContext, test } from "node:test"
-import { createElement, memo, useEffect, useState } from "react"
+import { createElement, lazy, memo, Suspense, useEffect, useState } from "react"
 import { renderToString } from "react-dom/server"
+import type { LiveClient } from "../../src/client.js"
 import { deviceStore } from "../../src/device.js"
 import { type Client, type ClientOptions, dehydrate, type Row } from "../../src/index.js"
+import { keyOf } from "../../src/keys.js"
 import type { List, Mutation } from "../../src/react.js"
 import { ClientProvider, useInfiniteQuery, useMutation, useQuery, useStatus, useWrites } from "../../src/react.js"
 import { createWrites } from "../../src/writes.js"
@@ -168,7 +170,7 @@ test("a page that a server has rendered hydrates, and then fetches only what it 
   // The last two browsers have signed in as somebody else since the page was rendered.
   for (const [user, text, firstSyncs, store] of [
     ["1", "321", 0, undefined],
-    ["1", "321", 1, deviceStore(new MemoryRecords())],
+    ["1", "321", 0, deviceStore(new MemoryRecords())],
     ["2", "5", 1, undefined],
     ["2", "5", 1, deviceStore(new MemoryRecords())],
   ] as const) {
@@ -180,6 +182,8 @@ test("a page that a server has rendered hydrates, and then fetches only what it 
     assert.deepEqual([link.firstSyncs, link.errors, statuses.has("loading")], [firstSyncs, [], user === "2"])
   }
 })
+
+const opened = (client: Client) => (client as LiveClient).parts().open().size
 
 /** Hydrates a page that was rendered for the first user. `drawn` gets the status and the rows of each render. */
 async function hydrate(t: TestContext, options?: Partial<ClientOptions>, alter = (text: string) => text) {
@@ -197,7 +201,7 @@ async function hydrate(t: TestContext, options?: Partial<ClientOptions>, alter =
   const innerHTML = renderToString(app(server, initial))
   const element = Object.assign(page.element.cloneNode() as HTMLElement, { innerHTML })
   const root = hydrateRoot(element, app(client, initial))
-  await new Promise<void>((resolve) => client.onStatus((status) => status === "live" && resolve()))
+  await until("it has hydrated, and is live", () => opened(client) > 0 && client.status === "live")
   flushSync(() => {})
   const render = (client: Client, text = initial) => flushSync(() => root.render(app(client, text)))
   return { client, drawn, render, shows: (text: string) => shows(text, element) }
@@ -226,9 +230,19 @@ test("a newer `initial` leaves the queries live", async (t) => {
 
 const later = (text: string) => text.replace('"cursor":"', '"cursor":"100')
 
+/** Options with a store that has rows, so that the client goes on from those, and not from the page's. */
+async function returning(t: TestContext, options?: Partial<ClientOptions>): Promise<Partial<ClientOptions>> {
+  const records = new MemoryRecords()
+  const { client } = open(t, 0, { ...options, store: deviceStore(records) })
+  await client.query("boards").ready
+  await client.saved()
+  await client.close()
+  return { ...options, store: deviceStore(records) }
+}
+
 test("a page goes when `user` changes, although the server's client had no `user`", async (t) => {
   let user = "1/a"
-  const { client, drawn } = await hydrate(t, { store: deviceStore(new MemoryRecords()), user: () => user }, later)
+  const { client, drawn } = await hydrate(t, await returning(t, { user: () => user }), later)
   assert.equal(drawn.at(-1), "behind 0")
   user = "1/b"
   client.query("cards")
@@ -237,7 +251,122 @@ test("a page goes when `user` changes, although the server's client had no `user
 })
 
 test("a page outlasts a client that is live at an earlier position, but not for good", async (t) => {
-  const { drawn, shows } = await hydrate(t, { store: deviceStore(new MemoryRecords()) }, later)
+  const { drawn, shows } = await hydrate(t, await returning(t), later)
   assert.equal(drawn.at(-1), "behind 0")
   await shows("live 0")
+})
+
+/**
+ * Hydrates a page with a badge, which the server has not loaded, and a list for each of two tables. The user has `saved`
+ * an older state, and the browser is offline. The list of cards hydrates once `loadChunk` is called.
+ */
+async function visit(t: TestContext, user: string, saved: boolean, options?: Partial<ClientOptions>) {
+  const [id, records, drawn] = [Number(user), new MemoryRecords(), [] as string[]]
+  const own = () => ({ token: token(user), store: deviceStore(records) })
+  await source.query(`INSERT INTO boards VALUES (${id}, '${user}'); INSERT INTO cards VALUES (${id}, ${id}, 'old')`)
+  const former = open(t, 0, saved ? own() : {}).client
+  await Promise.all(["boards", "cards", "writers"].map((name) => former.query(name).ready))
+  await former.saved()
+  await former.close()
+  await source.query(`UPDATE cards SET title = 'new' WHERE id = ${id}`)
+  const server = open(t, 0, { token: token(user) }).client
+  const cards = server.query("cards")
+  await server.query("boards").ready
+  await until("the server has the new title", () => cards.rows[0]?.title === "new")
+  const initial = dehydrate(server)
+
+  const Badge = () => `${useQuery("titles").status} `
+  const Boards = () => `${useQuery("boards").rows.length} `
+  function Cards() {
+    const { status, rows } = useQuery("cards")
+    const text = status === "loading" ? status : rows.map(({ title }) => title).join()
+    if (text !== drawn.at(-1)) drawn.push(text)
+    return text
+  }
+  let loadChunk = () => {}
+  const chunk = new Promise<{ default: typeof Cards }>((resolve) => {
+    loadChunk = () => resolve({ default: Cards })
+  })
+  const app = (client: Client, ...parts: Parameters<typeof createElement>[0][]) =>
+    createElement(
+      ClientProvider,
+      { client, initial },
+      createElement(Badge),
+      ...parts.map((part) => createElement(Suspense, null, createElement(part))),
+    )
+  const link = new Link()
+  const goOnline = link.goOffline()
+  const client = link.connect({ ...own(), patience: Infinity, ...options })
+  t.after(() => client.close())
+  const writes = createWrites(client, {
+    send: sendTo({ mark: (database) => database.query("UPDATE cards SET title = title || '!' WHERE id = $1", [id]) }),
+    guesses: { mark: (tables) => tables.update("cards", { id, title: `${tables.get("cards", { id })?.title}!` }) },
+  })
+  const innerHTML = renderToString(app(server, Boards, Cards))
+  const element = Object.assign(mount(client).element.cloneNode() as HTMLElement, { innerHTML })
+  const lazyCards = lazy(() => chunk)
+  hydrateRoot(element, app(client, Boards, lazyCards))
+  await client.saved()
+  await until("the shell has hydrated", () => opened(client) === 3)
+  const shows = (text: string) =>
+    until(
+      () => `it shows ${text}, and not ${element.textContent}`,
+      () => element.textContent === text,
+    )
+  async function hydrateCards() {
+    loadChunk()
+    await until("the cards have hydrated", () => opened(client) === 4)
+    flushSync(() => {})
+  }
+  return { client, link, writes, drawn, goOnline, hydrateCards, shows }
+}
+
+for (const [at, saved] of [true, false].entries()) {
+  const name = saved ? "over older rows" : "on a first visit"
+
+  test(`a page shows a pending write at once, and never goes back, ${name}`, async (t) => {
+    const { writes, drawn, goOnline, hydrateCards, shows } = await visit(t, `1${at}`, saved)
+    await hydrateCards()
+    writes.run("mark")
+    flushSync(() => {})
+    assert.deepEqual(drawn, ["new", "new!"])
+    goOnline()
+    await until("it is confirmed", () => writes.pending.length === 0)
+    await shows("live 1 new!")
+    assert.deepEqual(drawn, ["new", "new!"])
+  })
+
+  test(`a part that hydrates after the rest is live keeps its rows, ${name}`, async (t) => {
+    const { client, link, drawn, goOnline, hydrateCards, shows } = await visit(t, `2${at}`, saved)
+    goOnline()
+    await shows("live 1 new")
+    // As the client does with a saved query that nobody opens.
+    ;(client as LiveClient).parts().host.open(keyOf("cards"), false, 0).end(0)
+    const comeBack = link.goOffline()
+    await hydrateCards()
+    await source.query(`UPDATE cards SET title = 'newer' WHERE id = 2${at}`)
+    comeBack()
+    await shows("live 1 newer")
+    assert.deepEqual(drawn, ["new", "newer"])
+  })
+}
+
+test("a query that does not load keeps the page's rows and the user's writes, while the others go on", async (t) => {
+  let hasCards = false
+  const { client, writes, drawn, goOnline, hydrateCards, shows } = await visit(t, "30", true, {
+    patience: 100,
+    transport: "sse",
+    fetch: (url, init) => (hasCards || !url.includes("/cards?") ? fetch(url, init) : Promise.reject(new TypeError())),
+  })
+  ;(client as LiveClient).parts().host.open(keyOf("cards"), false, 0).end(0)
+  await hydrateCards()
+  goOnline()
+  await source.query("INSERT INTO boards VALUES (31, '30')")
+  await shows("live 2 new")
+  await writes.run("mark").confirmed
+  await source.query("UPDATE cards SET title = 'last' WHERE id = 30; DELETE FROM boards WHERE id = 31")
+  await shows("live 1 new!")
+  hasCards = true
+  await shows("live 1 last")
+  assert.deepEqual(drawn, ["new", "new!", "last"])
 })
