@@ -1,6 +1,7 @@
 // On the API's side: keeps a handler's statements inside its transaction, and tells a rejected write from a passing fault.
 
 import type { Connection } from "../server.js"
+import { nested } from "./nesting.js"
 
 /** What node-postgres says of an error. */
 interface Failure {
@@ -47,6 +48,13 @@ export function isRejection(error: Failure | undefined): boolean {
   return !DEFINED.test(code) || JUDGES.test(routine) || PARAMETER.test(where)
 }
 
+/** node-postgres also takes an object with a `text`, which is what query builders pass. */
+function confined<Sql extends string | { text?: string }>(sql: Sql): Sql {
+  if (typeof sql === "string") return nested(sql) as Sql
+  const text = sql?.text && nested(sql.text)
+  return text === sql?.text ? sql : { ...sql, text }
+}
+
 /**
  * Lends a handler the connection until it has ended. A branch of it may run on, as under `Promise.all` when another has
  * thrown. That branch's statements would come after the `ROLLBACK`, and commit by themselves or join another request's.
@@ -62,8 +70,10 @@ export async function runHandler(
   let failure: Failure | undefined
   let isOver = false
 
-  const query: Connection["query"] = (...given) => {
-    const result = isOver ? Promise.reject(new Error("the write's transaction has ended")) : database.query(...given)
+  const query: Connection["query"] = (sql, ...rest) => {
+    const result = isOver
+      ? Promise.reject(new Error("the write's transaction has ended"))
+      : database.query(confined(sql), ...rest)
     const ended: Promise<unknown> = Promise.resolve(result)
       .catch((error: Failure) => {
         if (error?.code !== IN_FAILED_TRANSACTION) failure = error
