@@ -1,11 +1,13 @@
 import assert from "node:assert/strict"
 import { test } from "node:test"
+import type { Parsers } from "../src/api.js"
 import { LiveClient } from "../src/client.js"
 import { keyOf } from "../src/keys.js"
 import { State } from "../src/state.js"
 import { Field } from "../src/tanstack/values.js"
 import { reader } from "../src/values.js"
 import { Draft } from "../src/writes/draft.js"
+import { knownIssue } from "./helpers.js"
 
 test("a parser that throws for a related row leaves the list whole", (t) => {
   const parsers = { text: (text: string) => (text === "bad" ? assert.fail("cannot parse") : text) }
@@ -72,6 +74,56 @@ test("a guess keeps JSON exact, if it is raw or its parser gives bigints", () =>
     draft.update("notes", draft.get("notes", { id: "1" })!)
     assert.deepEqual(draft.rows.get(key)!.after, text)
   }
+})
+
+/** Gives the text of a column after a guess has set it to what `change` makes of its value. */
+function guessedText(type: string, former: string, parsers: Parsers, change: (value: unknown) => unknown) {
+  const [state, table] = [new State(), { schema: "public", name: "notes", primaryKey: ["id"] }]
+  const [key, text] = ['"public"."notes"/"1"', { id: "1", it: former }]
+  const id = { name: "id", type: "text", isArray: false, keyIndex: 0 }
+  const saved = { handle: "h", columns: [id, { name: "it", type, isArray: former.startsWith("{") }] }
+  const advance = { saved, edits: new Map([[key, { table, text }]]), isWhole: true }
+  state.apply(new Map([[keyOf("notes"), advance]]), { version: 1 })
+  const draft = new Draft(state, parsers)
+  draft.update("notes", { id: "1", it: change(draft.get("notes", { id: "1" })!.it) })
+  return draft.rows.get(key)!.after!.it
+}
+
+test("a guess writes a time in the zone in which the app's parser reads it", (t) => {
+  const { TZ = "UTC" } = process.env
+  t.after(() => Object.assign(process.env, { TZ }))
+  const nextDay = (it: unknown): unknown => (Array.isArray(it) ? it.map(nextDay) : new Date(Number(it) + 86_400_000))
+  for (process.env.TZ of ["Asia/Tokyo", "America/New_York"]) {
+    for (const zone of ["", "Z"]) {
+      const parsers: Parsers = {
+        date: (text) => new Date(`${text}T00:00${zone}`),
+        timestamp: (text) => new Date(text.replace(" ", "T") + zone),
+      }
+      assert.equal(guessedText("date", "2027-01-06", parsers, nextDay), "2027-01-07")
+      assert.equal(guessedText("date", "{2027-01-06}", parsers, nextDay), '{"2027-01-07"}')
+      assert.equal(guessedText("timestamp", "2027-01-06 22:00:00", parsers, nextDay), "2027-01-07 22:00:00")
+    }
+  }
+})
+
+test("a guess writes a parser's object as its text, and loses no digit of a value that it gives back", () => {
+  const decimal = (text: string) => ({ toJSON: () => text })
+  assert.equal(
+    guessedText("numeric", "1.5", { numeric: decimal }, () => decimal("2.5")),
+    "2.5",
+  )
+  const time = "2027-01-06 22:00:00.123456+00"
+  assert.equal(
+    guessedText("timestamptz", time, { timestamptz: (text) => new Date(text) }, (it) => it),
+    time,
+  )
+})
+
+const FRACTION = "0.12345678901234567890123"
+
+knownIssue("a long fraction in JSON keeps its digits", /it was read as/, () => {
+  const { data } = reader([DATA], {})({ data: FRACTION })
+  assert.equal(`${data}`, FRACTION, `it was read as ${data}`)
 })
 
 test("TanStack DB may order by Temporal's objects, and by no others", () => {

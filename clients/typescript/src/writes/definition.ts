@@ -61,7 +61,7 @@ export function definitionOf(key: QueryKey, { results }: State): Definition {
     scope: scopeOf(name, relation ? [] : [...all].filter(([name]) => isProxied(key) || !NARROWING.test(name))),
     filter: filterOf(where, params),
     primaryKey,
-    order: order_by ? orderOf(order_by, primaryKey, all.has("group_by")) : undefined,
+    order: order_by ? orderOf(order_by, primaryKey) : undefined,
     limit,
     grouping: saved.columns.some(({ aggregate }) => aggregate)
       ? { groupBy: given("group_by"), select: given("select") }

@@ -1,11 +1,11 @@
 // The rows as the pending writes would leave them. It is made afresh from each published state, which it never changes.
 
 import type { Parsers, Row, Value } from "../api.js"
-import type { Column, RowKey, Table, TextRow } from "../delta.js"
+import type { RowKey, Table, TextRow } from "../delta.js"
 import type { Result, State } from "../state.js"
 import { print, reader } from "../values.js"
-import { definitionOf, scopeOf } from "./definition.js"
-import { printJson } from "./json.js"
+import { type Definition, definitionOf, scopeOf } from "./definition.js"
+import { printed } from "./printing.js"
 import type { Columns } from "./sql.js"
 
 export interface GuessedRow {
@@ -15,6 +15,15 @@ export interface GuessedRow {
   after?: TextRow
   /** The scopes that are known to have the row, since a query of theirs holds it or a guess has inserted it there. */
   readonly scopes: Set<string>
+  /** The row as the engine last sent it, and the conditions of the queries that it was sent to. */
+  readonly sent?: { text: TextRow; conditions: ReadonlySet<string> }
+}
+
+/** What an earlier draft hands on, so that a row outlasts the write that takes it out of a query while another is pending. */
+export interface Legacy {
+  /** As the guesses of the writes that have since been applied left them. */
+  readonly rows: ReadonlyMap<RowKey, GuessedRow>
+  readonly tables: ReadonlyMap<string, { table: Table }>
 }
 
 /** How a result differs from the engine's. A row that is `undefined` has left it. */
@@ -23,38 +32,59 @@ export type Differences = Map<RowKey, { table: Table; text: TextRow } | undefine
 export class Draft {
   readonly rows = new Map<RowKey, GuessedRow>()
   readonly #tables = new Map<string, { table: Table; columns: Columns }>()
-  readonly #scopes = new Map<Result, string>()
+  readonly #definitions = new Map<Result, Definition>()
   /** They name the rows that are inserted without a primary key. */
   #write = ""
   #inserts = 0
   /** The rows that the present guess has touched, as they were before it. */
   readonly #former = new Map<RowKey, GuessedRow | undefined>()
+  /** By write, the rows that its guess has touched, as it left them. */
+  readonly #outcomes = new Map<string, [RowKey, GuessedRow][]>()
+  /** The rows of the legacy, each with the scopes that only the applied writes can have taken it out of. */
+  readonly #departed = new Map<RowKey, GuessedRow>()
 
   constructor(
     private readonly state: State,
     /** With none, `get` gives Postgres's text. */
     private readonly parsers: Parsers | undefined,
+    private readonly legacy?: Legacy,
   ) {
-    for (const [key, result] of state.results) this.#scopes.set(result, definitionOf(key, state).scope)
+    for (const [key, result] of state.results) this.#definitions.set(result, definitionOf(key, state))
+    for (const [key, row] of legacy?.rows ?? []) {
+      const scopes = new Set([...row.scopes].filter((scope) => row.after && this.#mayHaveLeft(scope, key, row)))
+      if (scopes.size > 0) this.#departed.set(key, { ...row, scopes })
+    }
   }
 
-  /** The calls that follow are the guess of the write with this id. */
-  begin(write: string) {
+  /** Runs the guess of the write with this id. If it throws, it has changed nothing. */
+  apply(write: string, guess: () => void) {
     ;[this.#write, this.#inserts] = [write, 0]
     this.#former.clear()
+    try {
+      guess()
+    } catch (error) {
+      for (const [key, row] of this.#former) {
+        if (row) this.rows.set(key, row)
+        else this.rows.delete(key)
+      }
+      throw error
+    }
+    this.#outcomes.set(
+      write,
+      Array.from(this.#former.keys(), (key) => [key, copyOf(this.rows.get(key)!)]),
+    )
   }
 
-  /** Takes back all that has been done since `begin`. */
-  undo() {
-    for (const [key, row] of this.#former) {
-      if (row) this.rows.set(key, row)
-      else this.rows.delete(key)
-    }
+  /** For the next draft, once these of its writes have been applied. */
+  legacyAfter(writes: readonly string[]): Legacy {
+    const departed = [...this.#departed].filter(([key]) => this.rows.has(key))
+    const rows = new Map([...departed, ...writes.flatMap((write) => this.#outcomes.get(write) ?? [])])
+    return { rows, tables: new Map([...(this.legacy?.tables ?? []), ...this.#tables]) }
   }
 
   get(name: string, row: Row): Row | undefined {
     const key = this.#keyOf(name, row, true)
-    const text = key && (this.rows.has(key) ? this.rows.get(key)!.after : this.state.rows.get(key)?.text)
+    const text = key && (this.rows.has(key) ? this.rows.get(key)!.after : this.#baseOf(key))
     if (!text) return
     const held = [...this.#tableOf(name).columns.values()].filter((column) => Object.hasOwn(text, column.name))
     return reader(held, this.parsers)(text)
@@ -63,14 +93,14 @@ export class Draft {
   insert(name: string, row: Row, params: Readonly<Record<string, Value>> = {}) {
     const guessed = this.#guessed(name, this.#keyOf(name, row, false) ?? `${this.#write}/${++this.#inserts}`)
     const former = guessed.after ?? Object.fromEntries(Array.from(guessed.columns.keys(), (column) => [column, null]))
-    guessed.after = { ...former, ...this.#textOf(row, guessed.columns) }
+    guessed.after = this.#revised(former, row, guessed.columns)
     const printed = Object.entries(params).map(([name, value]): [string, string] => [name, print(value)])
     guessed.scopes.add(scopeOf(name, printed))
   }
 
   update(name: string, row: Row) {
     const guessed = this.#held(name, row)
-    if (guessed?.after) guessed.after = { ...guessed.after, ...this.#textOf(row, guessed.columns) }
+    if (guessed?.after) guessed.after = this.#revised(guessed.after, row, guessed.columns)
   }
 
   delete(name: string, row: Row) {
@@ -79,31 +109,57 @@ export class Draft {
   }
 
   /** A value that cannot be parsed fails the guess here, or it would fail whoever reads the rows, even after a reload. */
-  #textOf(row: Row, columns: Columns): TextRow {
+  #revised(former: TextRow, row: Row, columns: Columns): TextRow {
+    const { parsers } = this
+    const textOf = (name: string, value: unknown) => {
+      // Without parsers, JSON is text already.
+      if (!parsers && typeof value === "string") return value
+      const column = columns.get(name)
+      const text = printed(value, column, parsers)
+      // A parser may lose digits, so a value that is given back as it was read keeps its text.
+      const isSame =
+        column &&
+        former[name] != null &&
+        printed(reader([column], parsers ?? {})(former)[name], column, parsers) === text
+      return isSame ? former[name]! : text
+    }
     const given = Object.entries(row).filter(([, value]) => value !== undefined)
-    // Without parsers, JSON is text already.
-    const textOf = (name: string, value: unknown) =>
-      !this.parsers && typeof value === "string" ? value : printed(value, columns.get(name))
     const text = Object.fromEntries(given.map(([name, value]) => [name, textOf(name, value)]))
     reader(
       given.flatMap(([name]) => columns.get(name) ?? []),
-      this.parsers ?? {},
+      parsers ?? {},
     )(text)
-    return text
+    return { ...former, ...text }
+  }
+
+  #baseOf(key: RowKey): TextRow | undefined {
+    const [held, departed] = [this.state.rows.get(key)?.text, this.#departed.get(key)?.after]
+    return departed ? { ...departed, ...held } : held
+  }
+
+  /** If some query would have to hold the row and does not, it has been deleted or hidden, and no guess may bring it back. */
+  #mayHaveLeft(scope: string, key: RowKey, { after, columns }: GuessedRow): boolean {
+    return [...this.#definitions].every(([{ members }, it]) => {
+      if (it.scope !== scope || it.grouping) return true
+      return !members.has(key) && (it.parents || members.size === it.limit || !it.filter(after!, columns))
+    })
   }
 
   #held(name: string, row: Row): GuessedRow | undefined {
     const key = this.#keyOf(name, row, true)
-    return key && (this.rows.has(key) || this.state.rows.has(key)) ? this.#guessed(name, key) : undefined
+    return key && (this.rows.has(key) || this.#baseOf(key)) ? this.#guessed(name, key) : undefined
   }
 
   #guessed(name: string, key: RowKey): GuessedRow {
     const former = this.rows.get(key)
-    if (!this.#former.has(key)) this.#former.set(key, former && { ...former, scopes: new Set(former.scopes) })
+    if (!this.#former.has(key)) this.#former.set(key, former && copyOf(former))
     if (!former) {
-      const { text, holders = [] } = this.state.rows.get(key) ?? {}
-      const scopes = new Set(holders.map((holder) => this.#scopes.get(holder)!))
-      this.rows.set(key, { ...this.#tableOf(name), before: text, after: text, scopes })
+      const [held, departed, text] = [this.state.rows.get(key), this.#departed.get(key), this.#baseOf(key)]
+      const definitions = held?.holders.map((holder) => this.#definitions.get(holder)!) ?? []
+      const scopes = new Set([...definitions.map(({ scope }) => scope), ...(departed?.scopes ?? [])])
+      const conditions = new Set(definitions.flatMap(({ filter }) => filter.conditions.map((it) => it.text)))
+      const sent = departed?.sent ?? (held && { text: held.text, conditions })
+      this.rows.set(key, { ...this.#tableOf(name), before: text, after: text, scopes, sent })
     }
     return this.rows.get(key)!
   }
@@ -116,8 +172,14 @@ export class Draft {
       throw new TypeError(`a guess must give the \`${missing}\` of its ${name} row`)
     if (missing !== undefined || table.primaryKey.length === 0) return
     const relation = [table.schema, table.name].map((part) => `"${part.replace(/[./]/g, "$&$&")}"`).join(".")
-    const parts = table.primaryKey.map((column) => printed(row[column], columns.get(column))!.replaceAll("/", "//"))
+    const parts = table.primaryKey.map((column) =>
+      printed(row[column], columns.get(column), this.parsers)!.replaceAll("/", "//"),
+    )
     return `${relation}/"${parts.join('"/"')}"`
+  }
+
+  columnsOf(name: string): Columns {
+    return this.#tableOf(name).columns
   }
 
   /** Only rows say which table they are from, so a shape that has none is taken to be named after its table. */
@@ -131,7 +193,8 @@ export class Draft {
     const own = results.filter((it) => it.name === name)
     const isNamed = (it?: Table) => it && [it.name, `${it.schema}.${it.name}`].includes(name)
     const found = (own.find((it) => it.table) ?? results.find((it) => isNamed(it.table)))?.table
-    const table = found ?? { schema: "public", name, primaryKey: own[0]?.primaryKey ?? [] }
+    const table = found ??
+      this.legacy?.tables.get(name)?.table ?? { schema: "public", name, primaryKey: own[0]?.primaryKey ?? [] }
     const others = results.filter((it) => it.table?.name === table.name && it.table.schema === table.schema)
     const columns = new Map([...own, ...others].flatMap((it) => it.columns.map((column) => [column.name, column])))
     this.#tables.set(name, { table, columns })
@@ -139,17 +202,4 @@ export class Draft {
   }
 }
 
-/** Writes a value as Postgres would, so that each query can parse it in its own way. */
-function printed(value: unknown, column: Column | undefined): string | null {
-  const type = column?.type ?? ""
-  if (value === null) return null
-  if (type === "json" || type === "jsonb") {
-    return column!.isArray ? print((value as unknown[]).map(printJson)) : printJson(value)
-  }
-  if (value instanceof Date) {
-    const text = value.toISOString().replace("T", " ")
-    return type === "date" ? text.slice(0, 10) : text.replace(/(\.000|0*)Z/, type === "timestamp" ? "" : "+00")
-  }
-  if (typeof value === "boolean") return value ? "t" : "f"
-  return typeof value === "object" && !Array.isArray(value) ? printJson(value) : print(value as Value)
-}
+const copyOf = (row: GuessedRow): GuessedRow => ({ ...row, scopes: new Set(row.scopes) })

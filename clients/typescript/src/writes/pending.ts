@@ -14,7 +14,7 @@ import type { Guess, PendingWrite, Tables, Write, Writes, WritesOptions, WritesS
 import { Refusal } from "./api.js"
 import { pack, unpack } from "./args.js"
 import type { Author } from "./author.js"
-import { Draft } from "./draft.js"
+import { Draft, type Legacy } from "./draft.js"
 import { tellEarlierTabs } from "./earlier-tabs.js"
 import { Floor } from "./floor.js"
 import { Outbox } from "./outbox.js"
@@ -76,6 +76,8 @@ export class PendingWrites implements Writes, Overlay {
   readonly #closed = new AbortController()
   #refusals: Refusal[] = []
   #draft?: Draft
+  /** The last that was shown, while any of its writes is guessed. */
+  #shown?: { draft: Draft; entries: readonly Entry[] }
   #failure?: Error
   #hasForeign = false
   readonly #foreign = new Error("the token names another user than the one who made some pending writes")
@@ -199,7 +201,7 @@ export class PendingWrites implements Writes, Overlay {
 
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows {
     if (this.#guessed.length === 0) return confirmed
-    this.#draft ??= this.#replay(this.parts.core.state, this.#guessed)
+    this.#draft ??= this.#redraft()
     return this.#placing.rowsOf(key, isRaw, confirmed, this.#draft)
   }
 
@@ -390,6 +392,7 @@ export class PendingWrites implements Writes, Overlay {
     if (!isSame(entries, this.#entries)) this.#entries = entries
     if (!isSame(guessed, this.#guessed)) this.#guessAgain()
     this.#guessed = guessed
+    if (!this.#shown?.entries.includes(guessed[0]!)) this.#shown = undefined
     this.#hasForeign = entries.some((entry) => present.isForeign(entry))
     if (this.#hasForeign) this.#reportOnce(this.#foreign, this.#foreign)
     // A write that cannot be sent holds up the same user's later ones, unless it never will be applied.
@@ -457,17 +460,26 @@ export class PendingWrites implements Writes, Overlay {
     return this.#outcomes.has(entry) && this.#outcomes.get(entry) === undefined
   }
 
-  #replay(state: State, entries: readonly Entry[]): Draft {
+  #redraft(): Draft {
+    const [shown, entries, guessed] = [this.#shown, this.#guessed, new Set(this.#guessed)]
+    const settled = shown?.entries.filter((entry) => !guessed.has(entry)) ?? []
+    // What a refused write has guessed is in the later guesses too.
+    const legacy = settled.every((entry) => this.#isApplied(entry))
+      ? shown?.draft.legacyAfter(settled.map(idOf))
+      : undefined
+    this.#shown = { draft: this.#replay(this.parts.core.state, entries, legacy), entries }
+    return this.#shown.draft
+  }
+
+  #replay(state: State, entries: readonly Entry[], legacy?: Legacy): Draft {
     const { options } = this.parts
-    const draft = new Draft(state, options.raw ? undefined : (options.parsers ?? {}))
+    const draft = new Draft(state, options.raw ? undefined : (options.parsers ?? {}), legacy)
     for (const entry of entries) {
       const { id, name, args } = this.#unpack(entry)
       try {
-        draft.begin(id)
         // A write that an earlier version of the app has saved is still sent, though this one may have no guess for it.
-        this.options.guesses[name]?.(draft as Tables, args)
+        draft.apply(id, () => this.options.guesses[name]?.(draft as Tables, args))
       } catch (error) {
-        draft.undo()
         this.#reportOnce(entry, error)
       }
     }

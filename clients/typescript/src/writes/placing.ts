@@ -7,7 +7,8 @@ import { isSame, type Result, type SharedRow, type State } from "../state.js"
 import { type Definition, definitionOf } from "./definition.js"
 import type { Differences, Draft } from "./draft.js"
 import { matches } from "./matching.js"
-import { totalsOf } from "./totals.js"
+import type { Columns } from "./sql.js"
+import { groupColumnsOf, totalsOf } from "./totals.js"
 
 type Sources = ReadonlyMap<RowKey, SharedRow | undefined>
 
@@ -28,7 +29,11 @@ export class Placing {
     const sources = this.#sourcesOf(key, draft)
     if (sources.size === 0) return confirmed
     if (this.#lists.get(confirmed)?.sources !== sources) {
-      this.#lists.set(confirmed, { sources, rows: this.#placed(result, definition, isRaw, confirmed, sources) })
+      const columns = definition.grouping
+        ? groupColumnsOf(result, definition, draft)
+        : new Map(result.saved.columns.map((column) => [column.name, column]))
+      const rows = this.#placed(result, definition, columns, isRaw, confirmed, sources)
+      this.#lists.set(confirmed, { sources, rows })
     }
     return this.#lists.get(confirmed)!.rows
   }
@@ -40,7 +45,7 @@ export class Placing {
     const fresh = new Map<RowKey, SharedRow | undefined>()
     const differences = definition.grouping
       ? totalsOf(query, result, definition, draft, this.state)
-      : [...differencesOf(result, definition, draft, this.state), ...this.#borrowed(result, definition, draft)]
+      : [...differencesOf(result, definition, draft), ...this.#borrowed(result, definition, draft)]
     for (const [key, row] of differences) {
       const known = former?.sources.get(key)
       fresh.set(key, row && (known && isSame(known.text, row.text) ? known : { ...row, holders: [] }))
@@ -77,12 +82,12 @@ export class Placing {
   #placed(
     { members, saved }: Result,
     { order, limit, parents }: Definition,
+    columns: Columns,
     isRaw: boolean,
     confirmed: Rows,
     guessed: Sources,
   ) {
     const [rows, keys, sources] = [confirmed.rows.slice(), confirmed.keys.slice(), confirmed.sources.slice()]
-    const columns = new Map(saved.columns.map((column) => [column.name, column]))
     const read = (source: SharedRow) => this.results.read(source, saved.columns, isRaw)
     const windowOf = ({ text }: SharedRow) => linkOf(text, Object.values(parents?.on ?? {}))
     const ranks = (counts = new Map<string | undefined, number>()) =>
@@ -130,20 +135,16 @@ export class Placing {
   }
 }
 
-function differencesOf(
-  { members, saved }: Result,
-  { scope, filter }: Definition,
-  draft: Draft,
-  state: State,
-): Differences {
+function differencesOf({ members, saved }: Result, { scope, filter }: Definition, draft: Draft): Differences {
   const differences: Differences = new Map()
-  for (const [key, { table, columns, before, after, scopes }] of draft.rows) {
+  for (const [key, guessed] of draft.rows) {
+    const { table, columns, before, after, scopes } = guessed
     const isMember = members.has(key)
     if (!isMember && !scopes.has(scope)) continue
     // If the filter seems to reject a row that the engine has sent, the client has misread it.
     const isUnderstood = !isMember || filter(before!, columns) !== false
     const isWhole = !before || saved.columns.every(({ name }) => after?.[name] !== undefined)
-    if (!after || !isWhole || (isUnderstood && !(matches(filter, key, after, columns, state) ?? isMember))) {
+    if (!after || !isWhole || (isUnderstood && !(matches(filter, after, guessed) ?? isMember))) {
       if (isMember) differences.set(key, undefined)
     } else if (!isMember || saved.columns.some(({ name }) => before![name] !== after[name])) {
       const text = Object.fromEntries(saved.columns.map(({ name }) => [name, after[name] ?? null]))

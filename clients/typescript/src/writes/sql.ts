@@ -93,7 +93,7 @@ function bracketed(tokens: string[]): string[] | undefined {
 }
 
 /** Ties are broken by the primary key, as in the engine. */
-export function orderOf(orderBy: string, primaryKey: readonly string[], isByBytes: boolean): Order {
+export function orderOf(orderBy: string, primaryKey: readonly string[]): Order {
   const terms = split(tokensOf(orderBy), ",").map(([first, ...rest]) => ({ name: nameIn(first) ?? "", rest }))
   terms.push(...primaryKey.map((name) => ({ name, rest: [] })))
   return (first, second, columns) => {
@@ -106,11 +106,7 @@ export function orderOf(orderBy: string, primaryKey: readonly string[], isByByte
         return (a === null) === areNullsFirst ? -1 : 1
       }
       const column = columns.get(name)
-      const order = compare(
-        a,
-        b,
-        column && { ...column, collation: isByBytes ? "C" : (collationIn(rest) ?? column.collation) },
-      )
+      const order = compare(a, b, column && { ...column, collation: collationIn(rest) ?? column.collation })
       if (order !== 0) return order && sign * order
     }
     return 0

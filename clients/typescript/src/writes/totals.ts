@@ -47,28 +47,49 @@ export function totalsOf(
   return differences
 }
 
+/**
+ * An aggregate's columns, with the collations that order its groups. Only the table's columns say which those are, and a
+ * node that lacks one orders by bytes. So English counts as unknown, where only what it shares with bytes is assumed.
+ */
+export function groupColumnsOf({ saved }: Result, { name }: Definition, draft: Draft): Columns {
+  const columns = saved.columns.map((column) => {
+    const { collation } = draft.columnsOf(name).get(column.name) ?? { collation: "only Postgres knows" }
+    return { ...column, collation: collation === "en" ? undefined : collation }
+  })
+  return new Map(columns.map((column) => [column.name, column]))
+}
+
 /** By group. A row counts only if the client can tell where it counted before, and where it does now. */
 function termsOf(
   query: QueryKey,
-  { members, saved }: Result,
-  { scope, filter, primaryKey }: Definition,
+  result: Result,
+  definition: Definition,
   draft: Draft,
   state: State,
 ): Map<string, Term[]> {
+  const [{ members, saved }, { scope, filter, primaryKey, order }] = [result, definition]
   const groups = new Map<string, Term[]>()
   const groupOf = (row: TextRow) => JSON.stringify(primaryKey.map((name) => row[name]))
   const grouped = saved.columns.filter(({ aggregate }) => aggregate === "group")
+  const ordered = groupColumnsOf(result, definition, draft)
+  const hasPlace = (row: TextRow) =>
+    [
+      ...Array.from(members.keys(), (key) => state.rows.get(key)!.text),
+      ...Array.from(groups.values(), (it) => it[0]![0]),
+    ].every((other) => order?.(other, row, ordered) !== undefined)
   // A value that has several spellings may belong to a group that has another.
   const hasGroup = (row: TextRow) =>
     primaryKey.every((name) => name in row) &&
     (members.has(`${query} ${groupOf(row)}`) ||
-      grouped.every((column) => row[column.name] === null || isOnlySpelling(row[column.name]!, column)))
-  for (const [key, { before, after, columns, scopes }] of draft.rows) {
+      (grouped.every((column) => row[column.name] === null || isOnlySpelling(row[column.name]!, column)) &&
+        hasPlace(row)))
+  for (const guessed of draft.rows.values()) {
+    const { before, after, columns, scopes } = guessed
     const terms = [
       [before, -1, columns],
       [after, 1, columns],
     ].filter(([row]) => row) as Term[]
-    const passes = ([row]: Term) => matches(filter, key, row, columns, state)
+    const passes = ([row]: Term) => matches(filter, row, guessed)
     if (!scopes.has(scope) || terms.some((term) => passes(term) === undefined)) continue
     const counted = terms.filter(passes)
     for (const term of counted.every(([row]) => hasGroup(row)) ? counted : []) {

@@ -85,7 +85,10 @@ const NARROWINGS: Omit<TableQuery, "table">[] = [
   { where: "mood != 'cross'", orderBy: 'at, cost DESC, id COLLATE "C"', limit: 3 },
   { select: { all: "count(*)", named: "count(name)", sum: "sum(n)" } },
   { where: '"Is it"', groupBy: ["n", '"Is it"'], select: { "How many": "COUNT(*)", sum: "sum(part)" } },
-  { groupBy: ["name"], select: { big: "count(*) FILTER (WHERE n > 2)", sum: `sum(n) FILTER (WHERE ("Is it"))` } },
+  {
+    groupBy: ['name COLLATE "C"'],
+    select: { big: "count(*) FILTER (WHERE n > 2)", sum: `sum(n) FILTER (WHERE ("Is it"))` },
+  },
 ]
 
 test("random writes are guessed as Postgres then has them, through filters, orders and counts", async () => {
@@ -175,6 +178,86 @@ test("text is put in order where its collation is known, and stays in its place 
   assert.deepEqual(await move("english", 1, "Éz"), ["1,2,3", "2,3,1", "2,3,1"])
   assert.deepEqual((await move("english", 2, "e-z")).slice(0, 2), ["2,3,1", "2,3,1"])
   assert.deepEqual(await move("czech", 3, "ch"), ["1,2,3", "1,2,3", "1,2,3"])
+})
+
+test("a new group is put in its collation's order, or else the row stays in its former group", async () => {
+  await source.query(`
+    CREATE TABLE names (id int PRIMARY KEY, bytes text COLLATE "C", english text, czech text COLLATE "cs-x-icu");
+    INSERT INTO names SELECT id, name, name, name FROM unnest('{adam,Zoe,Zoe,da}'::text[]) WITH ORDINALITY it(name, id)`)
+  for (const [column, collate, name, isGuessed] of [
+    ["english", " COLLATE sharedview.unicode", "bea", true],
+    ["bytes", "", "bea", true],
+    ["english", "", "Yan", false],
+    ["czech", "", "chloe", false],
+  ] as const) {
+    const groups = client.query({ table: "names", groupBy: [column + collate], select: { n: "count(*)" } })
+    await Promise.all([groups.ready, client.query({ table: "names" }).ready])
+    const [before, { confirmed }] = [
+      groups.rows,
+      writes.run("update", { table: "names", row: { id: 2, [column]: name } }),
+    ]
+    const guessed = groups.rows
+    await confirmed
+    assert.deepEqual(guessed, isGuessed ? groups.rows : before)
+  }
+})
+
+test("a row that one write takes out of every query is still guessed by the next, unless it is gone", async (t) => {
+  await source.query(`CREATE TABLE todos (id int PRIMARY KEY, title text, stage int CHECK (stage < 9));
+    INSERT INTO todos VALUES (1, 'The logo', 0)`)
+  const own = createClient({ url, secret, token: token("ada"), WebSocket })
+  t.after(() => own.close())
+  const send = sendTo({
+    ...handlers,
+    update: (database, { row }) =>
+      database.query("UPDATE todos SET stage = coalesce($2, stage) WHERE id = $1", [row.id, row.stage]),
+  })
+  let gate: Promise<unknown> = Promise.resolve()
+  const held = createWrites(own, {
+    send: (write, context) => (write.number % 2 ? Promise.resolve() : gate).then(() => send(write, context)),
+    guesses: {
+      insert: (tables, { row }: Change) => tables.insert("todos", row),
+      update: (tables, { row }: Change) => tables.update("todos", row),
+    },
+  })
+  const queries = [
+    { where: "stage = 0" },
+    { where: "stage = 0 AND title ILIKE '%logo%'" },
+    { where: "stage = 0", select: { n: "count(*)" } },
+  ].map((narrowing) => own.query({ table: "todos", ...narrowing }))
+  await Promise.all(queries.map(({ ready }) => ready))
+  const look = () =>
+    queries
+      .map(({ rows }) =>
+        rows
+          .map(({ id, n }) => id ?? n)
+          .sort()
+          .join("+"),
+      )
+      .join(" ")
+  /** Gives what is shown with both writes pending, with only the second, and with neither. */
+  async function both(kind: "insert" | "update", first: Row, second: Row, meanwhile?: string) {
+    let pass = () => {}
+    gate = new Promise<void>((resolve) => {
+      pass = resolve
+    })
+    const made = [held.run(kind, { table: "todos", row: first }), held.run("update", { table: "todos", row: second })]
+    const seen = [look()]
+    await made[0]!.confirmed.catch(() => {})
+    if (meanwhile) await source.query(meanwhile).then(() => until("the row has gone", () => look() !== seen[0]))
+    seen.push(look())
+    pass()
+    await made[1]!.confirmed.catch(() => {})
+    return [...seen, look()]
+  }
+  assert.deepEqual(await both("update", { id: 1, stage: 1 }, { id: 1, stage: 0 }), Array(3).fill("1 1 1"))
+  assert.deepEqual(await both("insert", { id: 2, stage: 1 }, { id: 2, stage: 0 }), Array(3).fill("1+2 1 2"))
+  const gone = ["1+2+3 1 3", "1+2 1 2", "1+2 1 2"]
+  assert.deepEqual(await both("insert", { id: 3, stage: 9 }, { id: 3, stage: 0 }), gone)
+  assert.deepEqual(
+    await both("insert", { id: 3, stage: 0 }, { id: 3, title: "" }, "DELETE FROM todos WHERE id = 3"),
+    gone,
+  )
 })
 
 test("a value is never taken for another because of how it is spelt", async () => {
@@ -292,6 +375,26 @@ test("all of a handler's statements are in its transaction, or else none is", as
   await assert.rejects(branches[1]!, /transaction has ended/)
   assert.deepEqual(await outcomeOf((database) => void start(database, [1, 2])), [null, [1, 2]])
   assert.match(`${await outcomeOf((database) => start(database, [1, 1]).catch(() => {}))}`, /^duplicate key.*",$/)
+})
+
+test("a handler's own transaction is a part of the write's, which it cannot end", async () => {
+  const insert = (id: number) => `INSERT INTO effects VALUES (${id})`
+  const run = (texts: string[], error?: Error) =>
+    outcomeOf(async (database) => {
+      // Query builders pass an object.
+      for (const text of texts) await database.query({ text } as never, [])
+      if (error) throw error
+    })
+  assert.deepEqual(await run(["begin", insert(1), "commit", insert(2)], new Refusal("no")), ["no", []])
+  assert.deepEqual(await run([`BEGIN; ${insert(1)}; /* done */ END WORK;`], new Refusal("no")), ["no", []])
+  assert.deepEqual(await run([insert(1), "START TRANSACTION", insert(2), "rollback", insert(3)]), [null, [1, 3]])
+  assert.deepEqual(await run(["begin", "savepoint a", insert(1), "rollback to savepoint a", "commit"]), [null, []])
+  const quoted = String.raw`SELECT '; commit', E'\\\'; commit' AS "; commit", $a$ $$; commit $a$ /* /* */; commit */ -- ; commit`
+  assert.deepEqual(await run([quoted, "DO $$ BEGIN PERFORM 1; END $$", insert(1)]), [null, [1]])
+  for (const end of ["COMMIT", "SELECT 'a\\'; abort", "COMMIT AND CHAIN", "PREPARE TRANSACTION 'a'"]) {
+    await assert.rejects(run([insert(1), end]), /savepoint|must not end/)
+    assert.equal((await source.query("TABLE effects")).rowCount, 0)
+  }
 })
 
 test("a write's number is recorded although its handler takes a role that could not do that", async () => {
