@@ -27,3 +27,13 @@ In `clients/typescript/test/parsing.test.ts`: "a guess keeps JSON exact, if it i
 Stores, tabs, hydration and PGlite hold Postgres's text, and never see the bigint. Guesses and a live query of TanStack DB 0.15.2 take it, and 200,000 random large numbers that JavaScript wrote came back the same.
 
 A program for `e2cbe868` notices only where its digits were wrong: `JSON.stringify` and mixed arithmetic throw. If it passes such JSON to a write, the API gets that number as a string, like any bigint, where it got a rounded number. JSON full of long fractions took 7 times as long to parse, in one run.
+
+## Long fractions stay open
+
+A fraction with more digits than a `number` holds is still rounded. No default can keep them, since JavaScript has no such value, and each stand-in gives other wrong answers in silence:
+
+- A string makes `+` join texts, cannot be told from a JSON string, and is written back with quotes. Postgres prints a `numeric` quotient with 16 digits or more, so ordinary averages would become strings.
+- A `Number` object that carries its digits fails `===` and `typeof`, and is still rounded by arithmetic and `JSON.stringify`.
+- `JSON.rawJSON` is not in Node 20, and allows no arithmetic.
+
+To refuse the row would break programs for which the nearest `number` is right. `raw` or a parser has every digit, and a guess now keeps the text of a column that it does not change. The expected failure is "a long fraction in JSON keeps its digits", in `parsing.test.ts`.

@@ -1,13 +1,23 @@
-# A lazy part of a server-rendered page goes back
+# A lazy part of a server-rendered page went back
 
-A model's review of the clients and connectors at `ccd6d130` found this. Its script is [`browsers/lazy-part-of-a-server-rendered-page-goes-back`](../../tests/known-issues/browsers/lazy-part-of-a-server-rendered-page-goes-back.mjs).
+A model's review of the clients and connectors at `ccd6d130` found this. Its script is `browsers/lazy-part-of-a-server-rendered-page-goes-back`.
 
-## How it shows
+## How it showed
 
-With a store, a `Suspense` boundary that hydrates after the rest shows the server's rows, then the device's older ones or `loading`, and then the present ones (B2, P64).
+With a store, a `Suspense` boundary that hydrated after the rest showed the server's rows, then the device's older ones or `loading`, and then the present ones (B2, P64). A first visit with a store also downloaded all of the page's rows again.
 
 ## Cause
 
-`react/server-page.ts` gives the whole page up once none of the queries that have subscribed so far needs it. It also takes a client that has not read its store for one that is not older.
+The whole page was given up once none of the queries that had subscribed so far needed it. A client with a store never resumed from the page.
 
-Open.
+## Fix
+
+Each query [keeps the page's rows until its own are as new](pending-write-takes-a-server-rendered-page-back.md#fix), however late it hydrates. A client whose store is empty goes on from the page's state, which the store and the other tabs get like any change.
+
+## Cost and limits
+
+Until its query has loaded, a late part is `behind`, and older than the rest, as its HTML was. An empty store takes the page's state only if the browser's token has the same claims as the server's. A store that has rows resumes from those.
+
+## Tests
+
+In `clients/typescript/test/live/react.test.ts`: "a part that hydrates after the rest is live keeps its rows", and "a page that a server has rendered hydrates, and then fetches only what it missed", which now allows a store no first sync. Two older tests used an empty store to get a client that is older than its page, and now use one with rows.

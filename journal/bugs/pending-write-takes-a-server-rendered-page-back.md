@@ -1,13 +1,25 @@
-# A pending write takes a server-rendered page back
+# A pending write took a server-rendered page back
 
-A model's review of the clients and connectors at `ccd6d130` found this. Its script is [`browsers/pending-write-takes-a-server-rendered-page-back`](../../tests/known-issues/browsers/pending-write-takes-a-server-rendered-page-back.mjs).
+A model's review of the clients and connectors at `ccd6d130` found this. Its script is `browsers/pending-write-takes-a-server-rendered-page-back`.
 
-## How it shows
+## How it showed
 
-With a store, a write that is pending before the client has caught up replaces the server's rows with the device's older ones, or with `loading` on a first visit (B2, P64).
+With a store, a write that was pending before the client had caught up replaced the server's rows with the device's older ones, or with `loading` on a first visit (B2, P64).
 
 ## Cause
 
-`react/server-page.ts` gives the page up for any guess, even while the client is older or lacks its queries.
+The page was given up as a whole, for any of several reasons, and a guess was one.
 
-Open.
+## Fix
+
+One rule in `react/server-page.ts` replaces them: a query that has shown the page's rows keeps them until its own are loaded, at the page's position or later. Only a refusal, another user or a restore ends that sooner. The writes that are made meanwhile are guessed on top of the page's rows.
+
+A first version let a query go as soon as it had rows. The test then showed a blank: a write hides all rows while the query of the writers is loading. So the page waits for that query too, for at most its `patience` once the client is live.
+
+## Cost and limits
+
+A write from an earlier visit is not guessed on the page's rows, since they may include it. It shows when the client has caught up. If the writers outlast the patience, a write can still hide the rows, as on any page.
+
+## Tests
+
+In `clients/typescript/test/live/react.test.ts`: "a page shows a pending write at once, and never goes back".

@@ -1,13 +1,23 @@
-# An undone edit makes a row vanish until it is confirmed
+# An undone edit made a row vanish until it was confirmed
 
-A model's review of the clients and connectors at `ccd6d130` found this. Its script is [`browsers/undone-edit-makes-a-row-vanish-until-it-is-confirmed`](../../tests/known-issues/browsers/undone-edit-makes-a-row-vanish-until-it-is-confirmed.mjs).
+A model's review of the clients and connectors at `ccd6d130` found this. Its script is `browsers/undone-edit-makes-a-row-vanish-until-it-is-confirmed`.
 
-## How it shows
+## How it showed
 
-One write moves a row out of a filtered list, and the next moves it back. The row vanishes when the first is confirmed, and returns with the second (P49).
+One write moved a row out of a filtered list, and the next moved it back. The row vanished when the first was confirmed, and returned with the second (P49). Counts did the same.
 
 ## Cause
 
-The first write's result takes the row out of every query, and `writes/draft.ts` ignores an update of a row that no query holds.
+The first write's result took the row out of every query, and a guess does nothing to a row that no query holds.
 
-Open.
+## Fix
+
+Each draft of the guesses hands the next the rows as the applied writes left them. Such a row counts only where the guess explains its absence. If a query would have to hold it, it has been deleted or hidden, and stays away. Nothing is handed on after a refusal.
+
+## Limits
+
+Those rows are not saved, so a reload between the two confirmations still lacks the row until the second. So does a row that leaves by [its named shape's own filter](guess-ignores-its-named-shapes-filter-and-order.md).
+
+## Tests
+
+In `clients/typescript/test/live/guesses.test.ts`: "a row that one write takes out of every query is still guessed by the next, unless it is gone".

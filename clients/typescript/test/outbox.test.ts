@@ -810,3 +810,24 @@ openStory("a write of format 1 waits for good if nothing shows whose it is", /ne
   await world.run(15_000)
   assert.deepEqual(api.marks, [1], "it is never delivered")
 })
+
+for (const [company, status] of [
+  ["rival", "behind"],
+  ["acme", "loading"],
+]) {
+  story(`after a write in acme, older rows of ${company} are ${status} offline`, async (api, world) => {
+    const open = (options = {}) => api.open({ ...ADA, company, role: "viewer" }, options)
+    const other = open()
+    other.tab.client.query("mine")
+    await world.run(3000)
+    other.tab.isFrozen = true
+    const page = api.open({ ...ADA, company: "acme" })
+    await world.run()
+    page.write()
+    await goOnline(api, [1])
+    for (const it of [other, page]) it.crash()
+    const mine = open({ fetch: offline, transport: "sse" }).tab.client.query("mine")
+    await world.run()
+    assert.equal(mine.status, status)
+  })
+}

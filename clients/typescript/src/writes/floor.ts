@@ -1,21 +1,24 @@
 // A write leaves the store once the saved rows have its result. Older rows lack both the write and its guess, and a tab that
-// was frozen can still hand them out, or save them. So one user's rows are hidden below the position of the last removal.
+// was frozen can still hand them out, or save them. So one user's rows are hidden below the position of the last removal,
+// unless they are of another organization than the write, and so never showed its guess.
 //
 // A restore of Postgres begins another history, in which that position means nothing. The floor is then dropped.
 
 import type { ClientParts } from "../device/attachment.js"
 import type { Timer } from "../timing.js"
+import type { Author } from "./author.js"
 import type { Outbox } from "./outbox.js"
+import type { Level, Saved } from "./saved.js"
 
 /** In milliseconds. An engine that says that it is up to date has reached any position which was seen this long ago. */
 const FLOOR_TIME = 8000
+const MOST_LEVELS = 16
 
 export class Floor {
   isLoading = false
-  #height = 0n
-  #raisedAt = 0
-  /** Where this client last removed writes, and where it last was live. */
-  #removedAt = 0n
+  #levels: Level[] = []
+  /** Where this client has removed writes, and where it last was live. */
+  #removals: Level[] = []
   #liveAt = 0n
   #timer?: Timer
 
@@ -23,6 +26,7 @@ export class Floor {
     private readonly owner: string,
     private readonly outbox: Outbox,
     private readonly parts: Pick<ClientParts, "core" | "dispatch">,
+    private readonly isElsewhere: (author: Author) => boolean,
   ) {}
 
   /** The floor is read after the writes, so it covers each one that was removed before those were. */
@@ -31,8 +35,8 @@ export class Floor {
     void this.outbox.recall(this.owner, ({ sourceTime = 0 }) => this.outbox.witnessTime(sourceTime))
     await this.outbox.read()
     if (!this.outbox.error) {
-      await this.outbox.recall(this.owner, ({ position = "0", raisedAt = 0 }) => {
-        if (BigInt(position) > this.#height) [this.#height, this.#raisedAt] = [BigInt(position), raisedAt]
+      await this.outbox.recall(this.owner, (saved) => {
+        this.#levels = merged([...this.#levels, ...levelsIn(saved)])
       })
     }
     this.parts.dispatch(() => {
@@ -41,30 +45,34 @@ export class Floor {
   }
 
   get hidesRows(): boolean {
-    return this.isLoading || (this.parts.core.state.results.size > 0 && this.#position < this.#height)
+    return this.isLoading || (this.parts.core.state.results.size > 0 && this.#unreached !== undefined)
   }
 
   /** Writes are about to be removed, whose results the present rows have. */
-  raise() {
-    const position = this.#position
-    const raised = { position: `${position}`, raisedAt: Date.now(), sourceTime: this.outbox.sourceTime }
-    this.#removedAt = position
-    this.outbox.note(this.owner, (former) => (BigInt(former.position ?? 0) > position ? former : raised), true)
+  raise(authors: readonly Author[]) {
+    const [level, { sourceTime }] = [{ position: `${this.#position}`, raisedAt: Date.now() }, this.outbox]
+    const removals = merged([...authors.map((author) => ({ ...level, author })), ...this.#removals])
+    this.#removals = removals
+    const revise = (former: Saved): Saved => {
+      const levels = merged([...removals, ...levelsIn(former)])
+      const { position, raisedAt } = levels[0]!
+      return { position, raisedAt, levels, sourceTime: position === level.position ? sourceTime : former.sourceTime }
+    }
+    this.outbox.note(this.owner, revise, true)
   }
 
   published(isLive: boolean) {
-    const position = this.#position
+    const [position, unreached] = [this.#position, this.#unreached]
     // Only the tab that leads has its rows from the engine.
-    const isOverdue = position < this.#height && Math.abs(Date.now() - this.#raisedAt) > FLOOR_TIME
+    const isOverdue = unreached && Math.abs(Date.now() - unreached.raisedAt) > FLOOR_TIME
     if (isLive && this.parts.core.isLeading && (position < this.#liveAt || isOverdue)) this.drop()
     if (isLive) this.#liveAt = position
-    if (isLive && position < this.#height)
-      this.#timer ??= setTimeout(() => this.parts.dispatch(() => this.drop()), FLOOR_TIME)
+    if (isLive && this.#unreached) this.#timer ??= setTimeout(() => this.parts.dispatch(() => this.drop()), FLOOR_TIME)
     else this.#stopWaiting()
   }
 
   drop() {
-    this.#height = this.#removedAt = 0n
+    this.#levels = this.#removals = []
     this.outbox.note(this.owner)
   }
 
@@ -72,7 +80,14 @@ export class Floor {
   leave() {
     this.#stopWaiting()
     this.#liveAt = 0n
-    if (this.#removedAt > this.#height) [this.#height, this.#raisedAt] = [this.#removedAt, Date.now()]
+    this.#levels = merged([...this.#levels, ...this.#removals.map((it) => ({ ...it, raisedAt: Date.now() }))])
+  }
+
+  /** The highest level of the present organization, if the rows are below it. */
+  get #unreached(): Level | undefined {
+    return this.#levels.find(
+      ({ position, author }) => this.#position < BigInt(position) && !(author && this.isElsewhere(author)),
+    )
   }
 
   get #position(): bigint {
@@ -83,4 +98,17 @@ export class Floor {
     clearTimeout(this.#timer)
     this.#timer = undefined
   }
+}
+
+const levelsIn = ({ levels, position, raisedAt = 0 }: Saved): readonly Level[] =>
+  levels ?? (position ? [{ position, raisedAt }] : [])
+
+/** The highest for each author, and the highest first. If there are too many, the last stands for all the rest. */
+function merged(levels: Level[]): Level[] {
+  const byAuthor = new Map<string | undefined, Level>()
+  for (const level of levels.sort((a, b) => Number(BigInt(b.position) - BigInt(a.position)))) {
+    const author = byAuthor.size < MOST_LEVELS ? level.author : undefined
+    if (!byAuthor.has(JSON.stringify(author))) byAuthor.set(JSON.stringify(author), { ...level, author })
+  }
+  return [...byAuthor.values()]
 }

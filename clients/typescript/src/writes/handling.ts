@@ -52,7 +52,7 @@ export function isRejection(error: Failure | undefined): boolean {
 function confined<Sql extends string | { text?: string }>(sql: Sql): Sql {
   if (typeof sql === "string") return nested(sql) as Sql
   const text = sql?.text && nested(sql.text)
-  return text === sql?.text ? sql : { ...sql, text }
+  return text === sql?.text ? sql : Object.assign({}, sql, { text })
 }
 
 /**

@@ -331,9 +331,10 @@ export class PendingWrites implements Writes, Overlay {
 
   #changeUser(identity: string) {
     const owner = ownerOfFloor(this.parts.options.url, identity)
+    const isElsewhere = (author: Author) => this.#present.differences(author).length > 0
     if (this.#floor) this.#writers.reset()
     this.#floor?.leave()
-    this.#floor = this.#floors.get(identity) ?? new Floor(owner, this.#outbox, this.parts)
+    this.#floor = this.#floors.get(identity) ?? new Floor(owner, this.#outbox, this.parts, isElsewhere)
     this.#floors.set(identity, this.#floor)
     this.#failure = undefined
     if (this.#records) void this.#floor.load()
@@ -382,7 +383,7 @@ export class PendingWrites implements Writes, Overlay {
     const included = this.#settle(own())
     const done = [...included].filter((entry) => this.#sender.isAcknowledged(entry))
     if (done.length > 0) {
-      this.#floor!.raise()
+      this.#floor!.raise(done.map(({ author }) => author))
       outbox.remove(done)
     }
     const kept = own()

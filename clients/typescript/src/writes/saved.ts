@@ -33,6 +33,13 @@ export interface Entry extends Content {
   time: number
 }
 
+/** Where writes were last removed that had this author, or any. */
+export interface Level {
+  readonly position: string
+  readonly raisedAt: number
+  readonly author?: Author
+}
+
 export interface Saved {
   readonly writes?: readonly Entry[]
   /** The writes must be refused. They are copies, so this may be saved though the original was not. */
@@ -40,6 +47,8 @@ export interface Saved {
   /** A floor, and when it was raised. */
   readonly position?: string
   readonly raisedAt?: number
+  /** The same for each organization. Without them, the floor is that of all. */
+  readonly levels?: readonly Level[]
   /** The last time that had then been seen from Postgres. */
   readonly sourceTime?: number
   /** Whom the last token of one `user` named. */

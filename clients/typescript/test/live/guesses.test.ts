@@ -7,7 +7,7 @@ import WebSocket from "ws"
 import { createClient, type Row, type TableQuery } from "../../src/index.js"
 import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
 import { createWrites } from "../../src/writes.js"
-import { seeded } from "../helpers.js"
+import { knownIssue, seeded } from "../helpers.js"
 import { sendTo, WRITERS } from "./api.js"
 import { setting, source, token, until } from "./support.js"
 
@@ -154,6 +154,22 @@ test("a row enters only the queries that the client knows it to belong in", asyn
   await updated.confirmed
   assert.deepEqual(titles(), ["Old", "Old", "", "", "Old"])
 })
+
+for (const [name, shape, row] of [
+  ["filter", "board", { id: 1, board: 2 }],
+  ["order", "first_cards", { id: 1, title: "z" }],
+] as const) {
+  knownIssue(`a guess heeds its named shape's own ${name}`, /the guess showed/, async (t) => {
+    await source.query("INSERT INTO cards VALUES (2, 1, 'p') ON CONFLICT DO NOTHING")
+    const query = client.query(shape, shape === "board" ? { params: { board: 1 } } : {})
+    t.after(() => query.close())
+    await until("it has both cards", () => query.rows.length === 2)
+    const look = () => query.rows.map(({ id }) => id).join()
+    const [{ confirmed }, guessed] = [writes.run("update", { table: "cards", row }), look()]
+    await confirmed
+    assert.equal(guessed, look(), `the guess showed ${guessed}, and the result is ${look()}`)
+  })
+}
 
 /** Gives the rows of some queries before an update, while it is pending, and once it is confirmed. */
 async function aroundUpdate(table: string, narrowings: Omit<TableQuery, "table">[], row: Row): Promise<string[]> {
