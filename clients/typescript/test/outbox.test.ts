@@ -73,6 +73,17 @@ story("another issuer's user is another user, whichever claims the app names", a
   await goOnline(api, [1])
 })
 
+story("a tab with an older token sends another tab's write only if it has the same rights", async (api) => {
+  const older = api.open({ ...ADA, iat: 1, sid: 1, role: "member" })
+  ;(await writeOffline(api, api.open({ ...ADA, iat: 2, sid: 2, role: "member" }))).crash()
+  await goOnline(api, [1])
+  ;(await writeOffline(api, api.open({ ...ADA, iat: 3, role: "admin" }))).crash()
+  await goOnline(api, [1])
+  assert.match(`${older.writes.error}`, /newer token/)
+  older.become({ ...ADA, iat: 4, role: "guest" })
+  await goOnline(api, [1, 2])
+})
+
 story("the app can name a claim that would not count, at any depth", async (api) => {
   const page = api.open({ ...ADA, app: { scope: "acme" } }, {}, { organizationClaims: ["app.scope"] })
   ;(await writeOffline(api, page)).become({ ...ADA, app: { scope: "rival" } })

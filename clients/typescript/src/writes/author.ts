@@ -15,6 +15,8 @@ export interface Author {
   claims?: Claims
   /** The names of each object's objects that have no such claim, as in `"organization": {"acme": {}}`. */
   members?: Claims
+  /** The token's `iat`, and a checksum of all that it says of its user, roles included. */
+  issue?: { at: number; rights: number }
   /** Format 1 recorded only the claims whose paths match this pattern, and no lists. */
   recorded?: string
   /** Format 1 recorded nothing of them, so only their row of the table of writers can show who they are. */
@@ -50,8 +52,19 @@ export const isRestless = (path: string, samples: Author[]): boolean =>
   new Set(samples.map(({ claims }) => `${claims?.[path]}`)).size === samples.length
 
 /** A token that cannot be read may be anybody's, so its checksum stands for its claims. */
-export const authorOf = (token: string | undefined, verdicts?: Verdicts): Author =>
-  token ? authorWith(claimsOf(token) ?? { opaque: checksum(token, 0) }, verdicts) : {}
+export function authorOf(token: string | undefined, verdicts?: Verdicts): Author {
+  if (!token) return {}
+  const claims: Record<string, unknown> = claimsOf(token) ?? { opaque: checksum(token, 0) }
+  const rights = checksum(JSON.stringify(Object.entries(authorWith(claims, isLasting).claims!).sort()), 0)
+  return {
+    ...authorWith(claims, verdicts),
+    issue: typeof claims.iat === "number" ? { at: claims.iat, rights } : undefined,
+  }
+}
+
+/** Whether the present token is from before a change of rights that the author's has. The API might refuse the write for good. */
+export const isOutdated = ({ issue: present }: Author, { issue: authors }: Author): boolean =>
+  present !== undefined && authors !== undefined && present.at < authors.at && present.rights !== authors.rights
 
 export function authorWith({ sub, ...others }: Record<string, unknown>, verdicts?: Verdicts): Author {
   const subject = utf8(sub?.toString())

@@ -5,7 +5,16 @@
 
 import type { ClientParts } from "../device/attachment.js"
 import { hasSubject, rightsOf } from "../identity.js"
-import { type Author, authorOf, differences, isRestless, isSameUser, names, type Verdicts } from "./author.js"
+import {
+  type Author,
+  authorOf,
+  differences,
+  isOutdated,
+  isRestless,
+  isSameUser,
+  names,
+  type Verdicts,
+} from "./author.js"
 import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
 
@@ -116,6 +125,7 @@ export class Present {
         `a write waits for a token of its own organization, and this one has another ${claims.join(", ")}`,
         true,
       )
+    if (isOutdated(this.#bearer, author)) return new Hold("a write waits for a newer token than this tab has", true)
   }
 
   /** A function that signs a token for each call may put other claims in each. Those name no organization. */
