@@ -153,7 +153,7 @@ export class ServerPage {
     if (this.#checking || this.#isVoid) return
     // A client with a store leads only once it has read that.
     if (this.#mayResume && core.isLeading && this.#isOwn) this.#resume()
-    if (!this.#isWhole && this.#held.size === 0) return
+    if (!this.#isWhole && this.#held.size === 0 && client.status !== "closed") return
     if (!this.#mayBeOwn) return this.#void()
     if (client.status === "live" && !this.#hasReached) this.#undone ??= setTimeout(this.#void, CONFIRMING_TIME)
     else this.#undone = void clearTimeout(this.#undone)
@@ -163,10 +163,11 @@ export class ServerPage {
       const awaited = [...this.open]
         .filter(([key, { query }]) => this.#rendered.get(key)?.snapshot.status === "behind" && this.#isAwaited(query))
         .map(([, { query }]) => query as LiveQuery)
+      const time = Math.min(...awaited.map(({ patience }) => patience))
       if (awaited.length === 0) this.#isWhole = false
       // Offline, nothing is gained by giving up the wait for the writers.
-      else if (client.status === "live" || awaited.some(({ status }) => status === "loading"))
-        this.#patience ??= setTimeout(this.#split, Math.min(MAX_TIME, ...awaited.map(({ patience }) => patience)))
+      else if (time <= MAX_TIME && (client.status === "live" || awaited.some(({ status }) => status === "loading")))
+        this.#patience ??= setTimeout(this.#split, time)
     }
     this.#tell()
   }
