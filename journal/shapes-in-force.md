@@ -38,6 +38,14 @@ Reviews of `37179653` found six more leaks, which two rules cover.
 
 **Every instruction is dated when it is given, and keeps that date.** A signal is read at once, even by a standby. The date is saved in the data directory, so a crash does not renew it. A request is logged even if its file is in force.
 
+## Dates and departures
+
+A review of `ccd6d130` found nine more bugs. Five of them had one of two causes.
+
+**Some places ordered instructions by something other than their dates.** Now a signal, or a start that knowingly goes back, is ordered only by its revision and its date. A node's own file yields only to a later instruction, and the node retries its last one. The lists of replaced files could not be dropped altogether: a late start has a late date, and only they keep it from undoing a change that the log has lost.
+
+**A node could leave a version without a trace,** by joining other nodes or by moving to another database. It now logs its new file as hearsay against the former version, if the two share a shape's name. That entry lists neither the new file nor its pool, so a signal that settles it joins no two sets of nodes by accident. The cost is that moving a node between two sets with no pool makes its former fellows refuse the shapes that differ, until one of them is signalled.
+
 ## What is left
 
 With no `revision`, a late deploy of B after A, B and A cannot be told from a second try, and is applied. With neither a revision nor a pool, a node with an empty directory serves a file that the cluster has never seen replaced.

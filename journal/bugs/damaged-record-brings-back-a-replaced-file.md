@@ -1,8 +1,8 @@
 # A damaged record brings back a replaced file
 
-Found by a model's review of the operator's tools at `ccd6d130`. Its script, [`deploys/damaged-record-brings-back-a-replaced-file`](../../tests/known-issues/deploys/damaged-record-brings-back-a-replaced-file.mjs), is expected to fail.
+Found by a model's review of the operator's tools at `ccd6d130`. Its script is `deploys/damaged-record-brings-back-a-replaced-file`.
 
-## How it shows
+## How it showed
 
 One bit of the revision in a stopped node's `shapes-in-force.json` is flipped. When it starts, every node serves the replaced file, and ignores the operator's next revisions.
 
@@ -10,4 +10,10 @@ One bit of the revision in a stopped node's `shapes-in-force.json` is flipped. W
 
 The record has no checksum, and its revision is not compared with its text. The node gives it to the leader.
 
-Open.
+## Fix
+
+The record and the saved date have a checksum, and a file that fails it counts as none. A record of an earlier build has no checksum and is still read, until the node rewrites it at its first start.
+
+## Test
+
+`a_record_that_names_no_database_or_is_damaged_puts_nothing_in_force`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).

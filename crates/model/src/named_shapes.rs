@@ -54,13 +54,13 @@ pub struct ShapesVersion {
     /// The database for which a leader took it. Dumps and data directories carry versions to other deployments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub database: Option<String>,
-    /// Whether it came from another database, and may be another deployment's. No node serves it, and it only
+    /// Whether it may be meant for other nodes, as when it came from another database. No node serves it, and it only
     /// [contests](ShapesVersion::may_replace) the files that it would replace.
     #[serde(rename = "!is_hearsay", default, skip_serializing_if = "std::ops::Not::not")]
     pub is_hearsay: bool,
-    /// Whether the operator asked for the file while it was in force, which withdraws any earlier change that is on its way.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_repeated: bool,
+    /// Whether the operator meant the file even if it had been replaced, as with any signal. Only its date then orders it.
+    #[serde(rename = "is_repeated", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_deliberate: bool,
 }
 
 impl ShapesVersion {
@@ -85,7 +85,7 @@ impl ShapesVersion {
                 && !other.settles(self);
         }
         (self.pool.is_none() && other.pool.is_none() && self.revision > other.revision)
-            && self.defined_in.keys().any(|name| other.defined_in.contains_key(name))
+            && self.shares_a_shape_with(other)
             && !self.is_related_to(other)
     }
 
@@ -100,14 +100,14 @@ impl ShapesVersion {
         self.settles(other) || !self.is_hearsay && other.files.len() == 1 && self.may_replace(other)
     }
 
-    /// Which of two related versions is in force. A node that was away can propose a file that has been replaced meanwhile,
-    /// and with a greater number. So the numbers decide only if the revisions and the lists of files do not.
+    /// Which of two related versions is in force. The revisions decide, and then the dates. But a node that was away can
+    /// start late, with a file that has been replaced meanwhile, so the date of a mere start yields to the lists of files.
     pub fn is_after(&self, other: &ShapesVersion) -> bool {
         if self.revision != other.revision {
             return self.revision > other.revision;
         }
         let has_overtaken = |a: &Self, b: &Self| {
-            !b.is_repeated && a.files.contains(&b.files[0]) && !b.files.contains(&a.files[0])
+            !b.is_deliberate && a.files.contains(&b.files[0]) && !b.files.contains(&a.files[0])
         };
         has_overtaken(self, other) || !has_overtaken(other, self) && self.number > other.number
     }
@@ -115,6 +115,19 @@ impl ShapesVersion {
     /// Whether going from one of its files to another only follows the changes that have been made.
     pub fn leads_from(&self, from: FileId, to: FileId) -> bool {
         self.files.iter().skip_while(|it| **it != to).any(|it| *it == from)
+    }
+
+    /// What to log when a node has left `former` for this file at that date, and may or may not have been meant to bring
+    /// its fellows along. It lists neither this file nor its pool, so settling it never joins two sets of nodes.
+    pub fn as_hearsay_against(&self, former: &ShapesVersion, number: u64) -> ShapesVersion {
+        let files = vec![FileId::of(&format!("hearsay {}", self.text))];
+        let mut hearsay = ShapesVersion { number, files, pool: None, is_hearsay: true, ..self.clone() };
+        hearsay.note_replaced(former);
+        hearsay
+    }
+
+    pub fn shares_a_shape_with(&self, other: &ShapesVersion) -> bool {
+        self.defined_in.keys().any(|name| other.defined_in.contains_key(name))
     }
 
     pub fn note_replaced(&mut self, earlier: &ShapesVersion) {
@@ -140,9 +153,10 @@ impl Catalog {
         self.shapes_for(own).filter(|it| ***it != *own && (own.number == 0 || !own.is_after(it)))
     }
 
-    /// Whether the catalog has yet to take this version, or to record that a later one replaces it.
+    /// Whether the catalog has yet to take this version, to record that a later one replaces it, or to name its database.
     pub fn lacks_shapes(&self, new: &ShapesVersion) -> bool {
         match self.shapes_for(new) {
+            Some(old) if old.database.is_none() && new.database.is_some() => true,
             Some(old) => new.is_after(old) || !old.files.contains(&new.files[0]),
             None => !self.named_shapes.iter().any(|it| it.stands_for(new)),
         }
@@ -158,6 +172,7 @@ impl Catalog {
                     std::mem::swap(&mut new, &mut old);
                 }
                 new.note_replaced(&old);
+                new.database = new.database.or(old.database);
             }
             let needless = Vec::from_iter(self.named_shapes.extract_if(.., |old| new.stands_for(old)));
             needless.iter().filter(|old| old.is_hearsay).for_each(|old| new.note_replaced(old));
@@ -226,12 +241,23 @@ mod tests {
     #[test]
     fn a_repeated_file_withdraws_an_earlier_change_in_either_order() {
         let (change, repeated) =
-            (version(1, &["b", "a"]), ShapesVersion { is_repeated: true, ..version(2, &["a"]) });
+            (version(1, &["b", "a"]), ShapesVersion { is_deliberate: true, ..version(2, &["a"]) });
         for order in [[&change, &repeated], [&repeated, &change]] {
             let mut catalog = Catalog::default();
             order.into_iter().for_each(|it| catalog.change_shapes(it.clone()));
             assert_eq!(catalog.shapes_for(&change).unwrap().text, "a");
         }
+    }
+
+    #[test]
+    fn a_version_of_the_last_release_is_given_its_database_once() {
+        let (mut catalog, old) = (Catalog::default(), version(1, &["b", "a"]));
+        let named = ShapesVersion { database: Some("here".into()), ..old.clone() };
+        for it in [&old, &named, &old] {
+            catalog.change_shapes(it.clone());
+        }
+        assert_eq!(catalog.shapes_after(&old).map(|it| &**it), Some(&named));
+        assert!(!catalog.lacks_shapes(&named));
     }
 
     #[test]

@@ -80,6 +80,11 @@ impl Config {
         Ok(Address::parse(&self.url)?.into_iter().map(|address| address.host).collect())
     }
 
+    /// The name of the engine's schema, which is safe to write into SQL without quoting.
+    pub fn schema(&self) -> Result<String, IngestError> {
+        Ok(self.validate()?.name)
+    }
+
     pub(crate) fn validate(&self) -> Result<Target> {
         let prefix = if self.name.starts_with("sharedview") { "" } else { "sharedview_" };
         let name = format!("{prefix}{}", self.name);

@@ -21,8 +21,8 @@ use crate::cluster::{self, Membership, Role};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
 use crate::roles::{Roles, serve_config};
-use crate::shapes::instructions;
-use crate::shapes::keeper::{self, Keeper};
+use crate::shapes::keeper::Keeper;
+use crate::shapes::{instructions, record};
 use crate::{data_directory, dev, environment, process, standby, status, telemetry};
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
@@ -71,7 +71,7 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
             shapes.check_at_start(arguments).await?;
         }
         None if is_standby => {}
-        None => keeper::note_absence(&arguments.data_dir),
+        None => record::note_absence(&arguments.data_dir),
     }
     let mut start = pin!(node.start(arguments, is_standby.then_some(&lock)));
     let bind = || sv_http::listen(address, http.lease).with_context(|| format!("cannot listen on {listen}"));

@@ -98,10 +98,10 @@ struct State {
     current: Arc<LoadedShapes>,
     /// Why this build cannot read a file that is in the catalog. It then serves no shape.
     unreadable: Option<String>,
-    /// The file with which the node started, until that is in force or has been given up.
+    /// The file with which the node is to start, until that is in force or has been given up.
     own: Option<Arc<LoadedShapes>>,
-    /// Whether the node has read the log up to its own start, so that any further change is later than `own`.
-    has_caught_up: bool,
+    /// The date of the node's last instruction, once it has read the log up to that. A later one overrules `own`.
+    caught_up: Option<u64>,
     /// The version from the data directory, until that is known to be this deployment's or another database's.
     recalled: Option<Arc<ShapesVersion>>,
     /// That version, if it is another database's but may still be meant.
@@ -135,9 +135,14 @@ impl State {
         let unchanged =
             current.file.shapes.iter().filter(|(it, _)| current.names.get(*it) == new.names.get(*it));
         new.file.shapes.extend(unchanged.map(|(name, shape)| (name.clone(), shape.clone())));
-        if new.version.files[0] != current.version.files[0] {
+        let ShapesVersion { number, revision, is_deliberate, .. } = *new.version;
+        let is_other_file = new.version.files[0] != current.version.files[0];
+        if is_other_file {
             tracing::info!(shapes = new.names.len(), "a new file of shapes is in force");
-            self.own.take_if(|own| self.has_caught_up && own.version.revision <= new.version.revision);
+        }
+        let is_instruction = is_other_file || is_deliberate && number > current.version.number;
+        if let Some(date) = self.caught_up.filter(|_| is_instruction) {
+            self.own.take_if(|own| (own.version.revision, date) <= (revision, number));
         }
         self.current = Arc::new(new);
     }
@@ -161,7 +166,9 @@ impl State {
         }
         self.recalled.take_if(|recalled| {
             let logged = catalog.shapes_for(recalled);
-            logged.is_some_and(|it| it.database == recalled.database || it.number == recalled.number)
+            let is_same_database =
+                |it: &ShapesVersion| it.database.is_some() && it.database == recalled.database;
+            logged.is_some_and(|it| is_same_database(it) || it.number == recalled.number)
         });
         let LoadedShapes { version, file, unreadable, .. } = &*self.current;
         self.unreadable = unreadable.clone();
@@ -206,14 +213,14 @@ impl ShapesJudge for Judge {
 impl ShapesInForce {
     /// A node starts with its `own` file, and with the version that was in force when it last ran, if it knows that.
     pub fn new(own: Arc<LoadedShapes>, earlier: Option<LoadedShapes>, view_bytes: usize) -> ShapesInForce {
-        let recalled = earlier.as_ref().map(|it| it.version.clone()).filter(|it| it.database.is_some());
+        let recalled = earlier.as_ref().map(|it| it.version.clone()).filter(|it| it.number > 0);
         let (current, own) = (earlier.map_or(own.clone(), Arc::new), Some(own));
-        let (unreadable, has_caught_up, hearsay, catalog, limits, withheld) = Default::default();
+        let (unreadable, caught_up, hearsay, catalog, limits, withheld) = Default::default();
         let mut state = State {
             current,
             unreadable,
             own,
-            has_caught_up,
+            caught_up,
             recalled,
             hearsay,
             catalog,
@@ -233,7 +240,7 @@ impl ShapesInForce {
     /// Takes a version that the log may lack. It ends no stream, so call it before [`ShapesInForce::follow`].
     pub fn recall(&self, version: Arc<ShapesVersion>) {
         let mut state = self.judge.0.write();
-        state.recalled = Some(version.clone()).filter(|it| it.database.is_some());
+        state.recalled = Some(version.clone()).filter(|it| it.number > 0);
         state.take(version);
         state.decide();
     }
@@ -259,14 +266,21 @@ impl ShapesInForce {
         state.decide();
     }
 
-    /// The versions from other databases that contest the one in force.
+    /// The hearsay versions that contest the one in force.
     pub fn hearsay(&self) -> Vec<Arc<ShapesVersion>> {
         self.judge.0.read().possible_successors().filter(|it| it.is_hearsay).cloned().collect()
     }
 
-    /// Says that the node has seen every change from before its start. The next one overrules the file that it started with.
-    pub fn note_caught_up(&self) {
-        self.judge.0.write().has_caught_up = true;
+    /// Says that the node has read the log up to an instruction of this date. Any later one overrules its own file.
+    pub fn note_caught_up(&self, date: u64) {
+        self.judge.0.write().caught_up = Some(date);
+    }
+
+    /// Says that the node is to start with this file, and not with the one that it had.
+    pub fn replace_own(&self, file: Arc<LoadedShapes>) {
+        let mut state = self.judge.0.write();
+        state.own = state.own.take().and(Some(file));
+        state.decide();
     }
 
     /// Says that the operator means the version in force, whatever file the node started with.

@@ -27,7 +27,6 @@ pub enum Verdict {
 }
 
 pub struct Finding {
-    pub shape: String,
     pub verdict: Verdict,
     /// It names the line and the shape.
     pub message: String,
@@ -39,12 +38,23 @@ pub async fn check(
     rules: &Rules,
     schema: &mut Schema<impl Database>,
 ) -> Result<Vec<Finding>> {
+    check_some(file, file.shapes.keys().collect(), rules, schema).await
+}
+
+/// Looks only at the tables of the shapes with these names.
+pub async fn check_some(
+    file: &ShapesFile,
+    names: Vec<&String>,
+    rules: &Rules,
+    schema: &mut Schema<impl Database>,
+) -> Result<Vec<Finding>> {
     let mut findings = Vec::new();
-    for (name, named) in &file.shapes {
+    for name in names {
+        let named = &file.shapes[name];
         if let Some(taken) = named.reserved_request() {
             let message = format!("`{taken}` is a parameter of the protocol: give the request another name");
             let message = one_line(&file.about(name, "params", &message));
-            findings.push(Finding { shape: name.clone(), verdict: Verdict::Refused, message });
+            findings.push(Finding { verdict: Verdict::Refused, message });
             continue;
         }
         let mut said = BTreeSet::new();
@@ -52,11 +62,7 @@ pub async fn check(
             let Some((verdict, key, message)) = judge(&shape, rules, schema).await? else { continue };
             if said.insert(message.clone()) {
                 let key = if shape.relations.is_empty() { key } else { "relations" };
-                findings.push(Finding {
-                    shape: name.clone(),
-                    verdict,
-                    message: one_line(&file.about(name, key, &message)),
-                });
+                findings.push(Finding { verdict, message: one_line(&file.about(name, key, &message)) });
             }
             // A relation that is refused says nothing about the shape's other relations.
             if verdict == Verdict::Refused && shape.relations.is_empty() {

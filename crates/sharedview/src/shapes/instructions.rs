@@ -43,7 +43,7 @@ impl Given {
 
     /// It is no change if the file that was in force has merely been logged.
     pub fn is_overtaken_by(&self, version: &ShapesVersion) -> bool {
-        version.number >= self.number && (version.is_repeated || version.files != [self.in_force])
+        version.number >= self.number && (version.is_deliberate || version.files != [self.in_force])
     }
 }
 

@@ -12,10 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use sv_http::{LoadedShapes, Node, ShapesFile, ShapesInForce, Withheld};
-use sv_model::{FileId, ShapesVersion};
+use sv_model::{Catalog, ShapesVersion};
 use sv_ports::IngestError;
 use sv_serve::TextOrderPolicy;
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -23,13 +21,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::check::{self, Rules, Verdict};
 use super::instructions::{self, Given, Instruction, Occasion, file_at};
+use super::record::{GIVEN, LastGiven, RECORD, Record, recall, save};
 use super::schema::{Database, Schema, Serving};
 use super::typos;
 use crate::arguments::ServeArguments;
 
-const RECORD: &str = "shapes-in-force.json";
-/// The last file that the node was given and its date, until the file on its disk is in force.
-const GIVEN: &str = "shapes-given.json";
 const ROUND: Duration = Duration::from_millis(500);
 /// A node starts without the check if Postgres takes longer than this.
 const START_PATIENCE: Duration = Duration::from_secs(5);
@@ -42,32 +38,11 @@ const REPLACED: &str = "it has been replaced, and a start with it may be late or
 const OVERTAKEN: &str =
     "a later change was made while it waited. Bring it up to date, or send SIGHUP to apply it";
 const UNCHECKED: &str = "it has yet to be checked";
+const WAITING: &str = "it waits for Postgres, the leader or a locked table";
 const LOWER_REVISION: &str = "the file in force has a higher `revision`";
+const KEPT_SHAPES: &str =
+    "SELECT coalesce((SELECT message FROM @name@.facts WHERE history = 'shapes' LIMIT 1), '[]')";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
-
-/// What a node keeps in its data directory. One that has no shapes keeps a `null`.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Record {
-    /// The node's own file, when that was last known to be no news.
-    own: FileId,
-    in_force: Arc<ShapesVersion>,
-}
-
-fn save(path: &Path, value: &impl Serialize) -> std::io::Result<()> {
-    let new = path.with_extension("new");
-    fs::write(&new, serde_json::to_vec(value)?)?;
-    fs::File::open(&new)?.sync_all()?;
-    fs::rename(new, path)
-}
-
-fn recall<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    serde_json::from_slice(&fs::read(path).ok()?).ok()
-}
-
-/// Records that the node has no shapes, so that it will know any to be new.
-pub fn note_absence(data_dir: &Path) {
-    _ = save(&data_dir.join(RECORD), &None::<Record>);
-}
 
 pub fn load(path: &Path) -> Result<LoadedShapes> {
     let load = || anyhow::Ok(LoadedShapes::first(fs::read_to_string(path)?)?);
@@ -131,14 +106,14 @@ impl Keeper {
         check_limits(&own.file, arguments.http.heartbeat)?;
         let record: Option<Option<Record>> = recall(&data_dir.join(RECORD));
         let given =
-            recall::<(FileId, Given)>(&data_dir.join(GIVEN)).filter(|it| it.0 == own.version.files[0]);
+            recall::<LastGiven>(&data_dir.join(GIVEN)).filter(|it| it.file == Some(own.version.files[0]));
         let earlier = record.clone().flatten().map(|it| it.in_force);
         let earlier =
             earlier.filter(|it| !is_other_pool(it, &own.version)).map(|it| LoadedShapes::stored(it, &own));
         let (tables, max_window_rows) = (&arguments.access.tables, arguments.limits.max_window_rows);
         let in_force = Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes));
         Ok(Keeper {
-            started: given.map_or_else(|| Given::now(&in_force), |it| it.1),
+            started: given.map_or_else(|| Given::now(&in_force), |it| it.given),
             in_force,
             own,
             record,
@@ -170,6 +145,25 @@ impl Keeper {
         is_old && own.revision == in_force.revision && !(has_seen && self.is_new() == Some(true))
     }
 
+    /// The version that the node last ran with, if it has since been given a new file.
+    fn former(&self) -> Option<&Arc<ShapesVersion>> {
+        let former = &self.record.as_ref()?.as_ref()?.in_force;
+        (self.is_new() == Some(true) && !is_other_pool(former, &self.own.version)).then_some(former)
+    }
+
+    /// The former version, if the node has left it for `current` and the new file will not replace it. That happens when
+    /// other nodes have the file already, or the database is another. Only the operator knows if it was meant to.
+    fn left_behind(&self, current: &ShapesVersion) -> Option<&Arc<ShapesVersion>> {
+        let has_started = self.report.lock().start == Some(Ok(()));
+        self.former().filter(|former| {
+            let is_ordered = current.number > 0 || current.pool.is_some() && former.pool.is_some();
+            let is_followed = current.files.contains(&former.files[0])
+                || is_ordered && current.is_related_to(former)
+                || current.may_replace(former);
+            !has_started && !is_followed && current.shares_a_shape_with(former)
+        })
+    }
+
     /// Refuses a file that is known to be new and has a typo. Any other must start, or a migration that broke one shape
     /// would take all the others down at the next restart.
     pub async fn check_at_start(&self, arguments: &ServeArguments) -> Result<()> {
@@ -179,7 +173,7 @@ impl Keeper {
         let find = async {
             let mut schema = Schema::open(&source, self.text_order).await?;
             let is_new = self.is_new() == Some(true)
-                || !schema.database.json::<bool>(IS_INSTALLED, &[&source.name]).await?;
+                || !schema.database.json::<bool>(IS_INSTALLED, &[&source.schema()?]).await?;
             if is_new { typos::find(&self.own.file, &mut schema).await } else { Ok(Vec::new()) }
         };
         let typos = timeout(START_PATIENCE, find).await.ok().and_then(Result::ok).unwrap_or_default();
@@ -197,7 +191,21 @@ impl Keeper {
         while matches!(*self.report.lock(), Report { start: None, obstacle: Some(_), .. }) {
             let check = async {
                 let mut schema = Schema::open(&source, self.text_order).await?;
-                self.check_changes(&self.own, Some(&self.in_force.current()), &mut schema).await
+                if self.record.is_some() {
+                    return self.check_changes(&self.own, Some(&self.in_force.current()), &mut schema).await;
+                }
+                let kept = KEPT_SHAPES.replace("@name@", &source.schema()?);
+                let named_shapes = schema.database.json(&kept, &[]).await?;
+                let (kept, own) = (Catalog { named_shapes, ..Catalog::default() }, &self.own.version);
+                let mut replaced =
+                    kept.named_shapes.iter().filter(|it| own.may_replace(it) || it.may_replace(own));
+                match kept.shapes_for(own).or_else(|| replaced.next()) {
+                    Some(old) if old.revision > own.revision => Ok(()),
+                    old => {
+                        let old = old.map(|it| LoadedShapes::stored(it.clone(), &self.own));
+                        self.check_changes(&self.own, old.as_ref(), &mut schema).await
+                    }
+                }
             };
             let obstacle = check.await.err().map(|error| format!("{error:#}"));
             self.report.lock().obstacle = obstacle;
@@ -241,8 +249,8 @@ impl Keeper {
             ),
             (
                 by_hearsay,
-                "they differ in a later file that was in force for another database, as before a restore. Bring this \
-                node's file up to date if need be, and send SIGHUP",
+                "they differ in a later file that may be for other nodes, or for another database. Bring this node's file \
+                up to date if need be, and send SIGHUP",
             ),
         ];
         let withheld = withheld.into_iter().filter(|(shapes, _)| !shapes.is_empty());
@@ -267,7 +275,7 @@ impl Keeper {
             self.note(&self.first_instruction(arguments.is_dev));
         }
         if arguments.is_single_process()
-            && self.is_new() == Some(true)
+            && self.is_new().unwrap_or(!has_arrived(&self.own, &self.own))
             && let Ok(source) = arguments.source.config()
         {
             self.report.lock().obstacle = Some(UNCHECKED.into());
@@ -290,15 +298,21 @@ impl Keeper {
         Ok(())
     }
 
-    /// Finds out whether the version from the data directory is this deployment's. Only the leader knows the database.
+    /// Finds out whether the version from the data directory is this deployment's. It is if the log has it, or if it
+    /// names the leader's database.
     async fn present_record(&self, (serve, ingest): &Serving) {
         while let Some(version) = self.in_force.recalled().filter(|it| it.text != self.own.version.text) {
             if serve.pass_source(serve.epoch().unwrap_or_default()).await.is_ok() {
+                let (catalog, own) = (serve.catalog(), self.own.version.files[0]);
+                let had_file = self.record.iter().flatten().any(|it| it.own == own);
+                if catalog.shapes_for(&version).is_some() && !catalog.lacks_shapes(&version) {
+                    break;
+                } else if version.database.is_none() {
+                    return self.in_force.reject_recalled(&self.own, had_file);
+                }
                 match ingest.change_shapes((*version).clone()).await {
                     Ok(_) => break,
                     Err(IngestError::Invalid(_)) => {
-                        let had_file =
-                            self.record.iter().flatten().any(|it| it.own == self.own.version.files[0]);
                         return self.in_force.reject_recalled(&self.own, had_file);
                     }
                     Err(_) => {}
@@ -319,7 +333,7 @@ impl Keeper {
 
     /// A restart with the same file is no new instruction, and keeps the date of this one.
     fn note(&self, instruction: &Instruction) {
-        _ = save(&self.data_dir.join(GIVEN), &(instruction.file, instruction.given));
+        _ = save(&self.data_dir.join(GIVEN), &LastGiven { file: instruction.file, given: instruction.given });
     }
 
     fn not_in_force(&self, reason: &str) -> String {
@@ -333,16 +347,24 @@ impl Keeper {
     ) -> Infallible {
         let (is_dev, mut own, mut saved) = (hangups.is_none(), self.own.version.files[0], None);
         let (mut last_read, mut last_tried, mut reason, mut start) = (Some(own), Some(own), None, Ok(()));
-        let (mut due, mut is_noted) = (Some((self.first_instruction(is_dev), Instant::now())), false);
+        let (mut due, mut is_noted) = (Some((self.first_instruction(is_dev), None)), false);
+        // A file that was refused is tried again only while no other has taken its place on the disk.
+        let is_due = |(instruction, retry): &mut (Instruction, Option<Instant>)| {
+            let is_on_disk = || file_at(&self.path).is_none_or(|it| Some(it) == instruction.file);
+            retry.is_none_or(|at| at <= Instant::now() && is_on_disk())
+        };
         loop {
-            while let Some((instruction, _)) = due.take_if(|(_, at)| *at <= Instant::now()) {
+            while let Some((instruction, retry)) = due.take_if(is_due) {
                 self.note(&instruction);
+                if retry.is_none() && instruction.file != Some(self.in_force.current().version.files[0]) {
+                    self.report.lock().file = Some(self.not_in_force(WAITING));
+                }
                 (last_tried, is_noted) = (instruction.file, true);
                 let next_hangup = async { hangups.as_mut()?.recv().await };
                 let outcome = tokio::select! {
                     biased;
                     Some(next) = next_hangup => {
-                        due = Some((next, Instant::now()));
+                        due = Some((next, None));
                         continue;
                     }
                     outcome = self.apply(&instruction, serving) => outcome.map_err(|error| format!("{error:#}")),
@@ -358,8 +380,11 @@ impl Keeper {
                         if reason.as_ref() != Some(&error) {
                             tracing::error!(%error, "the shapes stay as they were");
                         }
+                        if !has_started && let Ok(shapes) = &instruction.shapes {
+                            self.in_force.replace_own(shapes.clone());
+                        }
                         due = (is_dev || !has_started)
-                            .then(|| (self.first_instruction(is_dev), Instant::now() + RETRY_INTERVAL));
+                            .then(|| (instruction, Some(Instant::now() + RETRY_INTERVAL)));
                         Some(error)
                     }
                 };
@@ -385,8 +410,10 @@ impl Keeper {
             let reason = reason.unwrap_or("bring it up to date, or send SIGHUP to apply it");
             {
                 let mut report = self.report.lock();
-                (report.start, report.file) =
-                    (Some(start.clone()), (!is_in_force).then(|| self.not_in_force(reason)));
+                (report.start, report.file) = (
+                    Some(start.clone().map_err(|_| reason.into())),
+                    (!is_in_force).then(|| self.not_in_force(reason)),
+                );
             }
             let has_settled = std::mem::replace(&mut last_read, on_disk) == on_disk;
             let request = match &mut hangups {
@@ -399,7 +426,7 @@ impl Keeper {
                     None
                 }
             };
-            due = request.map(|it| (it, Instant::now())).or(due);
+            due = request.map(|it| (it, None)).or(due);
         }
     }
 
@@ -433,8 +460,17 @@ impl Keeper {
         loop {
             serve.health()?;
             serve.pass_source(serve.epoch().unwrap_or_default()).await?;
-            self.in_force.note_caught_up();
+            self.in_force.note_caught_up(given.number);
             let (old, catalog) = (self.in_force.current(), serve.catalog());
+            if let Some(former) = self.left_behind(&old.version)
+                && let hearsay = new.version.as_hearsay_against(former, given.number)
+                && catalog.lacks_shapes(&hearsay)
+            {
+                let former = LoadedShapes::stored(former.clone(), new);
+                self.check_changes(new, Some(&former), &mut Schema::of(serving.clone(), self.text_order))
+                    .await?;
+                ingest.change_shapes(hearsay).await?;
+            }
             let (mut version, is_first) =
                 (new.replacing(&old, given.number), old.version.text == new.version.text);
             let is_request = occasion == Occasion::Request;
@@ -443,7 +479,8 @@ impl Keeper {
                 version.number = version.number.max(hearsay.number);
                 version.note_replaced(hearsay);
             }
-            version.is_repeated = is_request && is_first;
+            let goes_back = self.former().is_some_and(|it| it.files[1..].contains(&new.version.files[0]));
+            version.is_deliberate = is_request || goes_back;
             if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
                 // A request is logged even if it changes nothing, since an earlier one may still be on its way.
                 let is_news = old.version.number < given.number || !overruled.is_empty();
@@ -505,7 +542,7 @@ impl Keeper {
                 continue;
             }
             let Ok(refused) =
-                self.refused(&shapes.file, &mut Schema::of(serving.clone(), self.text_order)).await
+                self.refused(&shapes.file, None, &mut Schema::of(serving.clone(), self.text_order)).await
             else {
                 sleep(CHECK_INTERVAL / 4).await;
                 continue;
@@ -526,18 +563,21 @@ impl Keeper {
         old: Option<&LoadedShapes>,
         schema: &mut Schema<impl Database>,
     ) -> Result<()> {
-        let mut refused = self.refused(&new.file, schema).await?;
-        refused.retain(|it| old.is_none_or(|old| !new.file.defines_alike(&it.shape, &old.file)));
+        let refused = self.refused(&new.file, old, schema).await?;
         ensure!(refused.is_empty(), Vec::from_iter(refused.into_iter().map(|it| it.message)).join("; "));
         Ok(())
     }
 
+    /// It leaves out the shapes that `old` defines alike, whose tables may be locked.
     async fn refused(
         &self,
         file: &ShapesFile,
+        old: Option<&LoadedShapes>,
         schema: &mut Schema<impl Database>,
     ) -> Result<Vec<check::Finding>> {
-        let findings = check::check(file, &self.rules, schema).await?;
+        let changed =
+            file.shapes.keys().filter(|name| old.is_none_or(|old| !file.defines_alike(name, &old.file)));
+        let findings = check::check_some(file, changed.collect(), &self.rules, schema).await?;
         Ok(findings.into_iter().filter(|it| it.verdict == Verdict::Refused).collect())
     }
 }

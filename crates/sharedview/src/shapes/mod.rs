@@ -4,6 +4,7 @@ pub mod arguments;
 mod check;
 pub mod instructions;
 pub mod keeper;
+pub mod record;
 mod rls;
 pub mod schema;
 mod sql;

@@ -8,7 +8,7 @@ use sv_testbed::{Engine, Link, Node, Postgres, eventually};
 use tempfile::NamedTempFile;
 
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, tight, warns};
+use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, rows, tight, warns};
 use crate::shape_deploys::{cluster, container, first_rows, is_unhealthy, serves, stop_once_recorded};
 use crate::{TASKS, options};
 
@@ -134,6 +134,135 @@ async fn a_standby_is_ready_only_once_its_new_shapes_can_be_served() -> Result<(
         Ok(())
     })
     .await
+}
+
+#[tokio::test]
+async fn a_standby_with_an_empty_directory_checks_the_shapes_that_it_would_change() -> Result<()> {
+    let broken = "shapes.broken.table = 'missing'";
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let spawn = |shapes: &str| {
+        let (file, flags) = file_of(&format!("pool = 'app'{shapes}{broken}"))?;
+        anyhow::Ok((file, Engine::spawn(flags.flag("--database-url", postgres.url()).flag("--name", "app"))?))
+    };
+    let (_file, engine) = spawn(LOOSE)?;
+    recorded(&engine, "database").await?;
+    let (_file, standby) = spawn(&LOOSE.replace("owner", "author"))?;
+    is_unhealthy(&standby, "author").await?;
+    postgres.execute("ALTER TABLE tasks ADD author int").await?;
+    eventually("the standby", PATIENCE, async || {
+        ensure!(standby.get("/v1/health").await?.0 == 202);
+        Ok(())
+    })
+    .await
+}
+
+/// Restarts the node with a file whose `mine` has this condition, and waits for a column `author`.
+async fn start_early(node: &mut Node, file: &NamedTempFile, condition: &str) -> Result<()> {
+    stop_once_recorded(node).await?;
+    fs::write(file, LOOSE.replace("owner >=", condition))?;
+    node.respawn()?;
+    is_unhealthy(node, "author").await
+}
+
+const MIGRATION: &str =
+    "ALTER TABLE tasks ADD author int, ADD writer int; UPDATE tasks SET author = id, writer = id";
+
+#[tokio::test]
+async fn a_file_that_waits_for_its_migration_yields_to_the_next() -> Result<()> {
+    let (postgres, cluster) = cluster().await?;
+    let ((file, mut node), (_file, other)) =
+        (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
+    start_early(&mut node, &file, "author >=").await?;
+    let mended = LOOSE.replace("owner >=", "writer >");
+    fs::write(&file, &mended)?;
+    is_unhealthy(&node, "send SIGHUP to apply it").await?;
+    change(&node, &file, &mended)?;
+    is_unhealthy(&node, "writer").await?;
+    postgres.execute(MIGRATION).await?;
+    node.wait_until_healthy().await?;
+    assert_eq!(first_rows(&node).await?, [2]);
+    serves(&other, &[2]).await
+}
+
+#[tokio::test]
+async fn a_file_that_waits_for_its_migration_outlasts_an_earlier_change() -> Result<()> {
+    let (postgres, cluster) = cluster().await?;
+    let ((cut_file, cut), (file, mut node)) =
+        (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
+    loosen_while_cut_off(&cut, &cut_file).await?;
+    start_early(&mut node, &file, "author >").await?;
+    cut.set_nats_link(Link::default());
+    logs(&node, "a new file of shapes is in force").await?;
+    assert_eq!(rows(&node, "mine").await.unwrap_err().to_string(), "503");
+    postgres.execute(MIGRATION).await?;
+    serves(&cut, &[2]).await
+}
+
+#[tokio::test]
+async fn a_rollback_wins_over_an_earlier_change_that_arrives_after_it() -> Result<()> {
+    for by_signal in [true, false] {
+        let (postgres, cluster) = cluster().await?;
+        postgres.execute(LOCKABLE).await?;
+        let ((slow_file, slow), (file, mut other)) =
+            (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
+        change(&other, &file, LOOSE)?;
+        for node in [&slow, &other] {
+            recorded(node, "retired").await?;
+        }
+        let locker = postgres.connect().await?;
+        locker.batch_execute("BEGIN; LOCK audit").await?;
+        change(&slow, &slow_file, &format!("{LOOSE}{AUDIT}"))?;
+        let is_checking = "SELECT FROM pg_locks WHERE relation = 'audit'::regclass AND NOT granted";
+        eventually("the check", PATIENCE, async || Ok(locker.query_one(is_checking, &[]).await?)).await?;
+        // It would otherwise hear of the rollback before it proposes its file.
+        slow.pause();
+        locker.batch_execute("COMMIT").await?;
+        if by_signal {
+            change(&other, &file, &tight())?;
+        } else {
+            other.stop().await?;
+            fs::write(&file, tight())?;
+            other.restart().await?;
+        }
+        serves(&other, &[1]).await?;
+        slow.resume();
+        warns(&slow, OVERTAKEN).await?;
+        assert_eq!((first_rows(&slow).await?, first_rows(&other).await?), (vec![1], vec![1]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_signal_to_any_node_settles_the_doubt_of_another() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let (file, node) = container(&cluster, LOOSE).await?;
+    change(&node, &file, &tight())?;
+    serves(&node, &[1]).await?;
+    let (_file, late) = container(&cluster, LOOSE).await?;
+    refuses(&late, "added, mine, retired").await?;
+    change(&node, &file, &tight())?;
+    assert_eq!(first_rows(&late).await?, [1]);
+    Ok(())
+}
+
+/// Describing a table with such an index takes a lock on it.
+const LOCKABLE: &str =
+    "CREATE TABLE audit (id int PRIMARY KEY, owner text); CREATE INDEX ON audit (lower(owner))";
+const AUDIT: &str = "shapes.audit.table = 'audit'\n";
+
+#[tokio::test]
+async fn a_locked_table_holds_up_only_a_change_to_its_own_shape_and_the_node_says_so() -> Result<()> {
+    let (postgres, file, engine) = single(&format!("{LOOSE}{AUDIT}")).await?;
+    postgres.execute(LOCKABLE).await?;
+    let locker = postgres.connect().await?;
+    locker.batch_execute("BEGIN; LOCK audit").await?;
+    change(&engine, &file, &(tight() + AUDIT))?;
+    serves(&engine, &[1]).await?;
+    change(&engine, &file, &format!("{LOOSE}{AUDIT}shapes.audit.where = 'id = 1'"))?;
+    warns(&engine, "a locked table").await?;
+    locker.batch_execute("COMMIT").await?;
+    serves(&engine, &[1, 2]).await
 }
 
 #[tokio::test]

@@ -1,18 +1,26 @@
-//! Versions of the named shapes that a dump or a data directory brings from another database.
+//! Versions of the named shapes that a dump or a data directory brings from elsewhere.
+
+use std::fs;
 
 use anyhow::Result;
-use sv_testbed::{Engine, Postgres};
+use sv_testbed::{Engine, Postgres, eventually};
 
 use crate::TASKS;
-use crate::shape_changes::{LOOSE, change, file_of, refuses, tight, warns};
+use crate::client::PATIENCE;
+use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, warns};
 use crate::shape_deploys::{cluster, container, drop_slots, first_rows, serves};
 use crate::shape_instructions::{recorded, single, successor};
 
 /// Copies the versions that one database keeps to another, as a dump does.
 async fn restore(from: &Postgres, to: &Postgres) -> Result<()> {
+    restore_with(from, to, "public").await
+}
+
+async fn restore_with(from: &Postgres, to: &Postgres, search_path: &str) -> Result<()> {
     let kept: String =
         from.connect().await?.query_one("SELECT message::text FROM sharedview.facts", &[]).await?.get(0);
     let to = to.connect().await?;
+    to.execute("SELECT set_config('search_path', $1, false)", &[&search_path]).await?;
     to.execute("DELETE FROM sharedview.facts", &[]).await?;
     to.execute("INSERT INTO sharedview.facts VALUES ('shapes', $1::text::json)", &[&kept]).await?;
     Ok(())
@@ -82,4 +90,95 @@ async fn a_node_from_another_cluster_does_not_bring_its_shapes_along() -> Result
     moved.wait_until_healthy().await?;
     assert_eq!((first_rows(&moved).await?, first_rows(&resident).await?), (vec![1], vec![1]));
     Ok(())
+}
+
+#[tokio::test]
+async fn a_record_that_names_no_database_or_is_damaged_puts_nothing_in_force() -> Result<()> {
+    for is_damaged in [false, true] {
+        let (loose, tight) = (of_revision(1, LOOSE), of_revision(2, &tight()));
+        let (_postgres, cluster) = cluster().await?;
+        let (file, mut node) = container(&cluster, &loose).await?;
+        recorded(&node, "database").await?;
+        node.stop().await?;
+        let (_file, other) = container(&cluster, &tight).await?;
+        let path = node.data_dir().join("shapes-in-force.json");
+        let mut record: serde_json::Value = serde_json::from_slice(&fs::read(&path)?)?;
+        record["in_force"]["!revision"] = 5.into();
+        if !is_damaged {
+            // So the last release would have recorded another cluster's fifth revision.
+            record["in_force"]["number"] = 5.into();
+            record["in_force"].as_object_mut().unwrap().remove("database");
+            record.as_object_mut().unwrap().remove("checksum");
+        }
+        fs::write(&path, record.to_string())?;
+        fs::write(&file, &tight)?;
+        node.restart().await?;
+        assert_eq!((first_rows(&node).await?, first_rows(&other).await?), (vec![1], vec![1]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restart_with_the_file_of_other_nodes_leaves_the_former_fellows_in_doubt() -> Result<()> {
+    let (old, new) = (format!("revision = 1{LOOSE}"), of_revision(2, &tight()));
+    for (meant, expected) in [(&old, &[1, 2][..]), (&new, &[1])] {
+        let (_postgres, cluster) = cluster().await?;
+        let ((file, mut node), (fellows_file, fellow)) =
+            (container(&cluster, &old).await?, container(&cluster, &old).await?);
+        let (_file, canary) = container(&cluster, &new).await?;
+        recorded(&node, "database").await?;
+        node.stop().await?;
+        fs::write(&file, &new)?;
+        node.restart().await?;
+        warns(&fellow, "may be for other nodes").await?;
+        refuses(&fellow, "added, mine, retired").await?;
+        change(&fellow, &fellows_file, meant)?;
+        assert_eq!(first_rows(&fellow).await?, expected);
+        assert_eq!((first_rows(&node).await?, first_rows(&canary).await?), (vec![1], vec![1]));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_doubt() -> Result<()> {
+    for new in [format!("# New{}", tight()), tight()] {
+        let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
+        let ((file, mut node), (_file, mut fellow)) =
+            (container(&before, &tight()).await?, container(&before, LOOSE).await?);
+        change(&node, &file, LOOSE)?;
+        for node in [&mut node, &mut fellow] {
+            recorded(node, "database").await?;
+            node.stop().await?;
+        }
+        let mut moved = Vec::new();
+        for (node, shapes) in [(&node, &*new), (&fellow, LOOSE)] {
+            let (file, mut flags) = file_of(shapes)?;
+            flags.data_dir = Some(node.data_dir());
+            let mut node = after.spawn_with("serve", flags)?;
+            node.wait_until_healthy().await?;
+            moved.push((file, node));
+        }
+        let (file, fellow) = &moved[1];
+        refuses(fellow, "added, mine, retired").await?;
+        change(fellow, file, &new)?;
+        assert_eq!((first_rows(&moved[0].1).await?, first_rows(fellow).await?), (vec![1], vec![1]));
+    }
+    Ok(())
+}
+
+/// A subscription's worker has an empty search path, and so has a restore of the data alone.
+#[tokio::test]
+#[should_panic(expected = "the replaced file is served")]
+async fn known_issue_a_move_by_logical_replication_loses_the_shapes_in_force() {
+    let rows_after_move = async {
+        let (old, _file, _engine) = single(&of_revision(2, &tight())).await?;
+        let (new, _file, mut engine) = single(&of_revision(1, LOOSE)).await?;
+        engine.wipe()?;
+        drop_slots(&new).await?;
+        restore_with(&old, &new, "").await?;
+        engine.restart().await?;
+        eventually("rows", PATIENCE, || rows(&engine, "kept")).await?;
+        anyhow::Ok(rows(&engine, "mine").await.unwrap_or_default())
+    };
+    assert!(rows_after_move.await.unwrap() != [1, 2], "the replaced file is served");
 }
