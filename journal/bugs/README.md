@@ -21,6 +21,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [An on-demand filter missed rows because of how its value was written](on-demand-filter-by-iso-time-misses-rows.md): `admitted/on-demand-filter-by-iso-time-misses-rows`
 - [One locked table hid a revocation from TanStack DB](one-locked-table-hides-a-revocation-from-tanstack.md): `admitted/one-locked-table-hides-a-revocation-from-tanstack`
 - [A publisher's clock lifted an embargo](publishers-clock-lifts-an-embargo.md): `admitted/publishers-clock-lifts-an-embargo`
+- [Refreshing a view made every time filter refetch](refreshing-a-view-refetches-every-time-filter.md): `admitted/refreshing-a-view-refetches-every-time-filter`
 - [A canary that was removed left its shape in force](removed-canary-leaves-its-shape-in-force.md): `admitted/removed-canary-leaves-its-shape-in-force`
 - [A restriction under another name was dropped](restriction-under-another-name-is-dropped.md): `admitted/restriction-under-another-name-is-dropped`
 - [A returning member was sent what was deleted meanwhile](returning-member-is-sent-what-was-deleted-meanwhile.md): `admitted/returning-member-is-sent-what-was-deleted-meanwhile`
@@ -41,14 +42,21 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [PGlite stayed stale for good after a migration](pglite-stays-stale-for-good-after-a-migration.md): `apps/pglite-stays-stale-for-good-after-a-migration`
 - [A server's rows came back for the next user](server-rendered-rows-come-back-for-the-next-user.md): `apps/server-rendered-rows-come-back-for-the-next-user`
 - [TanStack DB kept a guess in place of the real row](tanstack-keeps-a-guess-in-place-of-the-real-row.md): `apps/tanstack-keeps-a-guess-in-place-of-the-real-row`
+- [The types accepted a misspelt relation](types-accept-a-misspelt-relation.md): `apps/types-accept-a-misspelt-relation`
+- [The types of aggregates ignored parsers](types-of-aggregates-ignore-parsers.md): `apps/types-of-aggregates-ignore-parsers`
+- [A default on a column of a unique key made clients refetch](default-on-a-key-column-makes-clients-refetch.md): `assumptions/default-on-a-key-column-makes-clients-refetch`
 - [nginx served uncacheable answers one by one](nginx-serves-uncacheable-answers-one-by-one.md): `assumptions/nginx-serves-uncacheable-answers-one-by-one`
 - [A refused POST took every node out of nginx](refused-post-takes-every-node-out-of-nginx.md): `assumptions/refused-post-takes-every-node-out-of-nginx`
+- [A rebuilt index changed a table's key for good](reindex-changes-the-key-for-good.md): `assumptions/reindex-changes-the-key-for-good`
 - [A rolling restart failed requests behind nginx](rolling-restart-fails-requests-behind-nginx.md): `assumptions/rolling-restart-fails-requests-behind-nginx`
 - [Syncing a table stopped the subscription that fed it](syncing-a-table-stops-its-subscription.md): `assumptions/syncing-a-table-stops-its-subscription`
+- [Waiting for a position took twelve seconds](waiting-for-a-position-takes-twelve-seconds.md): `assumptions/waiting-for-a-position-takes-twelve-seconds`
+- [A dead connection used up its user's quota](dead-connection-uses-up-the-users-quota.md): `channels/dead-connection-uses-up-the-users-quota`
 - [The former organization's rows stayed while each token differed](former-organizations-rows-stay-while-tokens-differ.md): `channels/former-organizations-rows-stay-while-tokens-differ`
 - [A large transaction never arrived over SSE](large-transaction-never-arrives-over-sse.md): `channels/large-transaction-never-arrives-over-sse`
 - [One failed handshake ended queries for good](one-failed-handshake-ends-queries-for-good.md): `channels/one-failed-handshake-ends-queries-for-good`
 - [A query through a proxy stayed live in the former organization](proxied-query-stays-live-in-the-former-organization.md): `channels/proxied-query-stays-live-in-the-former-organization`
+- [A spent budget emptied open queries at a reconnect](spent-budget-empties-open-queries-at-a-reconnect.md): `channels/spent-budget-empties-open-queries-at-a-reconnect`
 - [Stalled queries said that they were live](stalled-queries-say-that-they-are-live.md): `channels/stalled-queries-say-that-they-are-live`
 - [Closing one tab froze the other's PGlite](closing-one-tab-freezes-the-others-pglite.md): `clients/closing-one-tab-freezes-the-others-pglite`
 - [A parser that failed once nested rows under the wrong parent](failed-parser-nests-rows-under-the-wrong-parent.md): `clients/failed-parser-nests-rows-under-the-wrong-parent`
@@ -59,17 +67,21 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [PGlite in a browser neither saved nor erased](pglite-in-a-browser-neither-saves-nor-erases.md): `clients/pglite-in-a-browser-neither-saves-nor-erases`
 - [A page from a server went back in time](server-rendered-page-goes-back-in-time.md): `clients/server-rendered-page-goes-back-in-time`
 - [A sign-out in the earlier of two tabs erased nothing](sign-out-in-the-earlier-tab-erases-nothing.md): `clients/sign-out-in-the-earlier-tab-erases-nothing`
+- [Server-sent events over HTTP/2 were resumed on the dead connection](sse-over-http2-retries-on-the-dead-connection.md): `clients/sse-over-http2-retries-on-the-dead-connection`
 - [A tab that took over without tickets dropped its rows](tab-that-takes-over-without-tickets-drops-its-rows.md): `clients/tab-that-takes-over-without-tickets-drops-its-rows`
 - [A hash index let a client's time filters scan the table](hash-index-lets-a-client-scan-the-table.md): `clock/hash-index-lets-a-client-scan-the-table`
 - [A key that changed only its text corrupted a relation with a limit](respelled-key-corrupts-a-limited-relation.md): `clock/respelled-key-corrupts-a-limited-relation`
+- [Adding users one by one froze the node](adding-users-one-by-one-freezes-the-node.md): `cluster/adding-users-one-by-one-freezes-the-node`
 - [A crash applied a file that was overtaken](crash-applies-a-file-that-was-overtaken.md): `cluster/crash-applies-a-file-that-was-overtaken`
 - [On a subscriber, a guest got rows from after her access had run out](expired-guest-gets-a-subscribers-later-rows.md): `cluster/expired-permission-admits-replicated-rows`
 - [A new `max_offset_age` made current clients refetch](new-offset-age-makes-current-clients-refetch.md): `cluster/new-offset-age-makes-current-clients-refetch`
 - [A rollback was undone by the change that it followed](rollback-is-undone-by-the-change-that-it-followed.md): `cluster/rollback-is-undone-by-the-change-that-it-followed`
 - [An aggregate's groups ignored their collation](groups-ignore-the-collation.md): `core/groups-ignore-the-collation`
+- [The latest related row never caught up after an outage](latest-related-row-never-catches-up-after-an-outage.md): `core/latest-related-row-never-catches-up-after-an-outage`
 - [An often updated related row held up the node](often-updated-related-row-holds-up-the-node.md): `core/often-updated-related-row-holds-up-the-node`
 - [A resume over a renewed permission froze the node](resume-over-a-renewed-permission-freezes-the-node.md): `core/resume-over-a-renewed-permission-freezes-the-node`
 - [An edge counted a store's outage as a client's time away](store-outage-counts-as-time-away-on-an-edge.md): `core/store-outage-counts-as-time-away-on-an-edge`
+- [Touching a project retested its tasks for every member](touching-a-project-retests-its-tasks-for-every-member.md): `core/touching-a-project-retests-its-tasks-for-every-member`
 - [A bulk update under a popular count froze the node](bulk-update-under-a-popular-count-freezes-the-node.md): `crashes/bulk-update-under-a-popular-count-freezes-the-node`
 - [One user's closed aggregates held up the log](closed-aggregates-of-one-user-hold-up-the-log.md): `crashes/closed-aggregates-of-one-user-hold-up-the-log`
 - [One user's aggregates froze the node](one-users-aggregates-freeze-the-node.md): `crashes/one-users-aggregates-freeze-the-node`
@@ -87,6 +99,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [An audit trigger stopped all reads of Postgres](audit-trigger-stops-all-reads-of-postgres.md): `history/audit-trigger-stops-all-reads-of-postgres`
 - [An import outruns the store, and everybody refetches](import-outruns-the-store-and-everybody-refetches.md): `history/import-outruns-the-store-and-everybody-refetches`
 - [A NATS replica that had kept lost records led, and the stores started afresh](nats-replica-keeps-lost-records-and-leads.md): `history/nats-replica-keeps-lost-records-and-leads`
+- [A new default before a crash made everybody refetch](new-default-before-a-crash-makes-everybody-refetch.md): `history/new-default-before-a-crash-makes-everybody-refetch`
 - [One rolled-back savepoint turns streaming off for good](one-rolled-back-savepoint-turns-streaming-off-for-good.md): `history/one-rolled-back-savepoint-turns-streaming-off-for-good`
 - [A restart during a backfill fills Postgres's disk for ever](restart-during-a-backfill-fills-postgress-disk-for-ever.md): `history/restart-during-a-backfill-fills-postgress-disk-for-ever`
 - [A restored subscriber passed the proof of continuity](restored-subscriber-passes-the-proof-of-continuity.md): `history/restored-subscriber-passes-the-proof-of-continuity`
@@ -103,6 +116,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A table's first client killed a concurrent index build](first-sync-kills-a-concurrent-index-build.md): `maintenance/first-sync-kills-a-concurrent-index-build`
 - [A table's first client made a parallel backup fail](first-sync-makes-a-parallel-backup-fail.md): `maintenance/first-sync-makes-a-parallel-backup-fail`
 - [An index on a function made a table unreadable](index-with-a-function-makes-a-table-unreadable.md): `maintenance/index-with-a-function-makes-a-table-unreadable`
+- [A new primary key ended queries that need the old one to be unique](new-primary-key-ends-queries-that-need-the-old-one-unique.md): `maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`
 - [The former owner of a table with policies could not be dropped](owner-of-a-table-with-policies-cannot-be-dropped.md): `maintenance/owner-of-a-table-with-policies-cannot-be-dropped`
 - [The doctor's SQL for a new role stopped the engine](doctors-sql-for-a-new-role-stops-the-engine.md): `operator/doctors-sql-for-a-new-role-stops-the-engine`
 - [The engine locked itself out after a restore](engine-locks-itself-out-after-a-restore.md): `operator/engine-locks-itself-out-after-a-restore`
@@ -134,8 +148,12 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A removed member began a new stream, and got the rows](removed-member-begins-a-new-stream-and-gets-the-rows.md): `record/removed-member-begins-a-new-stream-and-gets-the-rows`
 - [A serve node that lacked some shards stalled, and looked healthy](serve-node-that-lacks-some-shards-stalls-and-looks-healthy.md): `record/serve-node-that-lacks-some-shards-stalls-and-looks-healthy`
 - [A leader that nobody could call stalled everybody](unreachable-leader-stalls-everybody-and-all-look-healthy.md): `record/unreachable-leader-stalls-everybody-and-all-look-healthy`
+- [A window that grew after new statistics was refetched](window-that-grows-after-new-statistics-is-refetched.md): `record/window-that-grows-after-new-statistics-is-refetched`
+- [Each change of permission looked up every related row](each-change-of-permission-looks-up-every-related-row.md): `related/each-change-of-permission-looks-up-every-related-row`
 - [A locked table stopped lists that did not include it](locked-table-stops-lists-that-do-not-include-it.md): `related/locked-table-stops-lists-that-do-not-include-it`
+- [Nested relations fell behind an import](nested-relations-fall-behind-an-import.md): `related/nested-relations-fall-behind-an-import`
 - [A related shape's filter missed a key that had trailing spaces](related-filter-misses-a-padded-key.md): `related/related-filter-misses-a-padded-key`
+- [A relation with a rare match was scanned for each change](relation-with-a-rare-match-is-scanned-for-each-change.md): `related/relation-with-a-rare-match-is-scanned-for-each-change`
 - [A credentials file with trailing spaces was refused](credentials-with-trailing-spaces-are-refused.md): `reported/credentials-with-trailing-spaces-are-refused`
 - [A failed guess showed half of a write](failed-guess-shows-half-of-a-write.md): `reported/failed-guess-shows-half-of-a-write`
 - [A guess ignored that `citext` has no case](guess-ignores-that-citext-has-no-case.md): `reported/guess-ignores-that-citext-has-no-case`
@@ -187,6 +205,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A sign-out left the rows of a tab in another organization](sign-out-leaves-rows-of-another-organization.md): `writes/sign-out-leaves-rows-of-another-organization`
 - [A sign-out page erased writes that it had not read](sign-out-page-erases-writes-that-it-has-not-read.md): `writes/sign-out-page-erases-writes-that-it-has-not-read`
 - [Tabs over HTTP applied writes out of order](tabs-over-http-apply-writes-out-of-order.md): `writes/tabs-over-http-apply-writes-out-of-order`
+- [Each takeover from a frozen tab was slower than the last](takeover-from-a-frozen-tab-gets-slower.md): `writes/takeover-from-a-frozen-tab-gets-slower`
 - [A write was applied as the next user](write-is-applied-as-the-next-user.md): `writes/write-is-applied-as-the-next-user`
 - [A write was repeated when its handler took a role](write-is-repeated-when-the-handler-takes-a-role.md): `writes/write-is-repeated-when-the-handler-takes-a-role`
 - [A departed tab's write overwrote later edits](write-of-a-departed-tab-overwrites-later-edits.md): `writes/write-of-a-departed-tab-overwrites-later-edits`
@@ -277,7 +296,6 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 ## Tried, and only eased or without success
 
 - [`clock/one-users-time-filters-exhaust-memory`](../../tests/known-issues/clock/one-users-time-filters-exhaust-memory.mjs) ([notes](one-users-time-filters-exhaust-memory.md))
-- [`cluster/adding-users-one-by-one-freezes-the-node`](../../tests/known-issues/cluster/adding-users-one-by-one-freezes-the-node.mjs) ([notes](adding-users-one-by-one-freezes-the-node.md))
 - [`related/hidden-related-rows-put-the-node-out-of-service`](../../tests/known-issues/related/hidden-related-rows-put-the-node-out-of-service.mjs) ([notes](hidden-related-rows-put-the-node-out-of-service.md))
 - [`operator/dump-without-the-engines-schema-does-not-restore`](../../tests/known-issues/operator/dump-without-the-engines-schema-does-not-restore.mjs) ([notes](dump-without-the-engines-schema-does-not-restore.md))
 
@@ -295,28 +313,10 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 
 Each script begins with its bug's cause.
 
-- [`admitted/refreshing-a-view-refetches-every-time-filter`](../../tests/known-issues/admitted/refreshing-a-view-refetches-every-time-filter.mjs)
-- [`apps/types-accept-a-misspelt-relation`](../../tests/known-issues/apps/types-accept-a-misspelt-relation.mjs)
-- [`apps/types-of-aggregates-ignore-parsers`](../../tests/known-issues/apps/types-of-aggregates-ignore-parsers.mjs)
-- [`assumptions/default-on-a-key-column-makes-clients-refetch`](../../tests/known-issues/assumptions/default-on-a-key-column-makes-clients-refetch.mjs)
-- [`assumptions/reindex-changes-the-key-for-good`](../../tests/known-issues/assumptions/reindex-changes-the-key-for-good.mjs)
-- [`assumptions/waiting-for-a-position-takes-twelve-seconds`](../../tests/known-issues/assumptions/waiting-for-a-position-takes-twelve-seconds.mjs)
-- [`channels/dead-connection-uses-up-the-users-quota`](../../tests/known-issues/channels/dead-connection-uses-up-the-users-quota.mjs)
-- [`channels/spent-budget-empties-open-queries-at-a-reconnect`](../../tests/known-issues/channels/spent-budget-empties-open-queries-at-a-reconnect.mjs)
-- [`clients/sse-over-http2-retries-on-the-dead-connection`](../../tests/known-issues/clients/sse-over-http2-retries-on-the-dead-connection.mjs) ([notes](sse-over-http2-retries-on-the-dead-connection.md))
 - [`clock/rows-that-came-due-make-a-resume-slow`](../../tests/known-issues/clock/rows-that-came-due-make-a-resume-slow.mjs)
 - [`clock/strangers-rows-cause-a-refetch-each-second`](../../tests/known-issues/clock/strangers-rows-cause-a-refetch-each-second.mjs)
-- [`core/latest-related-row-never-catches-up-after-an-outage`](../../tests/known-issues/core/latest-related-row-never-catches-up-after-an-outage.mjs) ([notes](latest-related-row-never-catches-up-after-an-outage.md))
-- [`core/touching-a-project-retests-its-tasks-for-every-member`](../../tests/known-issues/core/touching-a-project-retests-its-tasks-for-every-member.mjs) ([notes](touching-a-project-retests-its-tasks-for-every-member.md))
-- [`history/new-default-before-a-crash-makes-everybody-refetch`](../../tests/known-issues/history/new-default-before-a-crash-makes-everybody-refetch.mjs)
-- [`maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique`](../../tests/known-issues/maintenance/new-primary-key-ends-queries-that-need-the-old-one-unique.mjs) ([notes](new-primary-key-ends-queries-that-need-the-old-one-unique.md))
-- [`record/window-that-grows-after-new-statistics-is-refetched`](../../tests/known-issues/record/window-that-grows-after-new-statistics-is-refetched.mjs)
-- [`related/each-change-of-permission-looks-up-every-related-row`](../../tests/known-issues/related/each-change-of-permission-looks-up-every-related-row.mjs)
-- [`related/nested-relations-fall-behind-an-import`](../../tests/known-issues/related/nested-relations-fall-behind-an-import.mjs)
-- [`related/relation-with-a-rare-match-is-scanned-for-each-change`](../../tests/known-issues/related/relation-with-a-rare-match-is-scanned-for-each-change.mjs)
 - [`searches/count-with-a-search-makes-leaving-a-team-late`](../../tests/known-issues/searches/count-with-a-search-makes-leaving-a-team-late.mjs)
 - [`searches/moving-projects-makes-filtered-windows-late`](../../tests/known-issues/searches/moving-projects-makes-filtered-windows-late.mjs)
-- [`writes/takeover-from-a-frozen-tab-gets-slower`](../../tests/known-issues/writes/takeover-from-a-frozen-tab-gets-slower.mjs)
 
 ## Tests that these fixes changed
 
