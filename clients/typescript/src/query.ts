@@ -23,7 +23,7 @@ export interface Overlay {
   readonly mayHideRows: boolean
   readonly hasGuesses: boolean
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
-  /** Lays the writes that are made here from now on over a state that never changes, and so never includes them. */
+  /** Lays over a state that never changes the writes that it is known to lack, even once they are confirmed. */
   over(state: State, results: Results): Guesses
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void

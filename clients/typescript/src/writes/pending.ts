@@ -207,12 +207,17 @@ export class PendingWrites implements Writes, Overlay {
 
   over(state: State, results: Results): Guesses {
     const placing = new Placing(state, results)
+    const rows = this.#writers.areIn(state) ? this.#writers.rows(state) : undefined
     // No write is sent before the writers are known.
     const earlier = new Set(this.#writers.areKnown ? this.#outbox.entries : [])
+    const isLacking = (entry: Entry) =>
+      rows
+        ? entry.number > Number(rows.get(entry.writer)?.number ?? 0)
+        : this.#outbox.isOwn(entry) && !earlier.has(entry)
     let [entries, draft]: [Entry[], Draft?] = [[]]
     const update = () => {
-      const own = this.#guessed.filter((entry) => this.#outbox.isOwn(entry) && !earlier.has(entry))
-      const present = [...new Set([...entries.filter((entry) => this.#isApplied(entry)), ...own])]
+      const lacking = this.#guessed.filter(isLacking)
+      const present = [...new Set([...entries.filter((entry) => this.#isApplied(entry)), ...lacking])]
       if (!isSame(present, entries)) [entries, draft] = [present, undefined]
       return entries
     }

@@ -4,6 +4,7 @@ import type { Client, Query } from "../api.js"
 import type { TextRow } from "../delta.js"
 import type { ClientParts } from "../device/attachment.js"
 import { lenientJson } from "../pages.js"
+import type { State } from "../state.js"
 import type { Timer } from "../timing.js"
 import type { WritesOptions } from "./api.js"
 import type { Entry } from "./saved.js"
@@ -53,9 +54,13 @@ export class Writers {
     return this.parts.core.status(this.#query.key) === "live"
   }
 
+  areIn({ results }: State): boolean {
+    return results.has(this.#query.key)
+  }
+
   /** By writer. */
-  rows(): Map<unknown, TextRow> {
-    const rows = Array.from(this.#result!.members.keys(), (key) => this.parts.core.state.rows.get(key)!.text)
+  rows(state: State = this.parts.core.state): Map<unknown, TextRow> {
+    const rows = Array.from(state.results.get(this.#query.key)!.members.keys(), (key) => state.rows.get(key)!.text)
     return new Map(rows.map((row) => [row.writer, row]))
   }
 

@@ -10,7 +10,9 @@ import { type Client, type ClientOptions, dehydrate, type Row } from "../../src/
 import { keyOf } from "../../src/keys.js"
 import type { List, Mutation } from "../../src/react.js"
 import { ClientProvider, useInfiniteQuery, useMutation, useQuery, useStatus, useWrites } from "../../src/react.js"
-import { createWrites } from "../../src/writes.js"
+import { applyWrite, type Connection, type SentWrite } from "../../src/server.js"
+import { createWrites, type Tables } from "../../src/writes.js"
+import { knownIssue } from "../helpers.js"
 import { MemoryRecords } from "../model/records.js"
 import { Link, mount } from "./adapter-support.js"
 import { sendTo, WRITERS } from "./api.js"
@@ -256,23 +258,45 @@ test("a page outlasts a client that is live at an earlier position, but not for 
   await shows("live 0")
 })
 
+/** The last visit has left two writes, of which the page includes one. The server may have loaded the writers. */
+type Earlier = "with writers" | "without writers"
+
 /**
  * Hydrates a page with a badge, which the server has not loaded, and a list for each of two tables. The user has `saved`
  * an older state, and the browser is offline. The list of cards hydrates once `loadChunk` is called.
  */
-async function visit(t: TestContext, user: string, saved: boolean, options?: Partial<ClientOptions>) {
+async function visit(
+  t: TestContext,
+  user: string,
+  saved: boolean,
+  options?: Partial<ClientOptions>,
+  earlier?: Earlier,
+) {
   const [id, records, drawn] = [Number(user), new MemoryRecords(), [] as string[]]
   const own = () => ({ token: token(user), store: deviceStore(records) })
   await source.query(`INSERT INTO boards VALUES (${id}, '${user}'); INSERT INTO cards VALUES (${id}, ${id}, 'old')`)
   const former = open(t, 0, saved ? own() : {}).client
   await Promise.all(["boards", "cards", "writers"].map((name) => former.query(name).ready))
+  const handlers = {
+    mark: (database: Connection) => database.query("UPDATE cards SET title = title || '!' WHERE id = $1", [id]),
+  }
+  const guesses = {
+    mark: (tables: Tables) => tables.update("cards", { id, title: `${tables.get("cards", { id })?.title}!` }),
+  }
+  const sent: SentWrite[] = []
+  if (earlier) {
+    const writes = createWrites(former, { guesses, send: (write) => new Promise(() => sent.push(write)) })
+    await Promise.all([writes.run("mark").saved, writes.run("mark").saved, until("one is sent", () => sent.length)])
+  }
   await former.saved()
   await former.close()
   await source.query(`UPDATE cards SET title = 'new' WHERE id = ${id}`)
+  if (earlier) await applyWrite(source, user, sent[0]!, handlers)
   const server = open(t, 0, { token: token(user) }).client
+  if (earlier === "with writers") await server.query("writers").ready
   const cards = server.query("cards")
   await server.query("boards").ready
-  await until("the server has the new title", () => cards.rows[0]?.title === "new")
+  await until("the server has the new title", () => cards.rows[0]?.title === (earlier ? "new!" : "new"))
   const initial = dehydrate(server)
 
   const Badge = () => `${useQuery("titles").status} `
@@ -295,12 +319,13 @@ async function visit(t: TestContext, user: string, saved: boolean, options?: Par
       ...parts.map((part) => createElement(Suspense, null, createElement(part))),
     )
   const link = new Link()
-  const goOnline = link.goOffline()
+  const [reconnect, goOnline] = [link.goOffline(), link.hold()]
+  const isOnline = link.gate.then(reconnect)
   const client = link.connect({ ...own(), patience: Infinity, ...options })
   t.after(() => client.close())
   const writes = createWrites(client, {
-    send: sendTo({ mark: (database) => database.query("UPDATE cards SET title = title || '!' WHERE id = $1", [id]) }),
-    guesses: { mark: (tables) => tables.update("cards", { id, title: `${tables.get("cards", { id })?.title}!` }) },
+    guesses,
+    send: (write, context) => isOnline.then(() => sendTo(handlers)(write, context)),
   })
   const innerHTML = renderToString(app(server, Boards, Cards))
   const element = Object.assign(mount(client).element.cloneNode() as HTMLElement, { innerHTML })
@@ -370,3 +395,21 @@ test("a query that does not load keeps the page's rows and the user's writes, wh
   await shows("live 1 last")
   assert.deepEqual(drawn, ["new", "new!", "last"])
 })
+
+async function showsEarlierWrites(t: TestContext, user: string, earlier: Earlier) {
+  const { writes, drawn, goOnline, hydrateCards, shows } = await visit(t, user, true, {}, earlier)
+  await until("the writes have been read", () => writes.pending.length === 2)
+  await hydrateCards()
+  assert.equal(drawn.at(-1), "new!!", `the page shows ${drawn.at(-1)}`)
+  goOnline()
+  await until("they are confirmed", () => writes.pending.length === 0)
+  await shows("live 1 new!!")
+  assert.deepEqual(drawn, ["new!", "new!!"])
+}
+
+test("a page with the writers shows the guesses of just those earlier writes that it lacks", (t) =>
+  showsEarlierWrites(t, "40", "with writers"))
+
+knownIssue("a page without the writers shows an earlier visit's pending write", /the page shows new!$/m, (t) =>
+  showsEarlierWrites(t, "41", "without writers"),
+)
