@@ -90,13 +90,12 @@ export class Connection {
   }
 
   stop(isPlanned = false) {
-    const link = this.#link
+    this.#attempt++
+    this.#link?.close()
     clearTimeout(this.#timer)
     clearTimeout(this.#reopening)
     this.#link = this.#timer = this.#reopening = undefined
     this.#isSettled = this.#isCatchingUp = this.#isOutdated = this.canOpen = false
-    this.#attempt++
-    link?.close()
     this.#events.disconnected(isPlanned)
   }
 

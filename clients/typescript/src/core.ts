@@ -358,7 +358,7 @@ export class Core {
     this.#end(query)
     if (!this.#isRestored) return
     if (this.#lives.size < MAX_SHAPES) this.#fetch(this.#newLife(query, start))
-    else this.#fail(query, new QueryError("a client can have at most 1,000 queries: close some, or use two", 400))
+    else this.#fail(query, new QueryError("a client can have at most 1,000 queries", 400))
   }
 
   #end(query: QueryRecord) {
