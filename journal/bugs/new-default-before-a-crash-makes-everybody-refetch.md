@@ -20,4 +20,4 @@ With `--poll-catalog`, a real doubt just before a crash still ends the history, 
 
 ## Tests
 
-`nor_does_one_before_a_crash`, in `unique_keys.rs` of `postgres`.
+`nor_does_one_before_a_crash`, in `unique_keys.rs` of `postgres`. An expected failure there shows what is left.

@@ -289,3 +289,25 @@ async fn the_key_stays_when_its_index_is_rebuilt(options: PostgresOptions) -> Re
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the history has ended")]
+async fn known_issue_while_polling_a_rebuilt_index_before_a_crash_costs_only_its_table() {
+    POLLS_CATALOG.set(true);
+    let (mut postgres, mut follower) =
+        start(PostgresOptions::default(), "CREATE TABLE t (a int NOT NULL UNIQUE)").await.unwrap();
+    follower.join("t").await.unwrap();
+    let catalog = follower.catalog.clone();
+    follower.stop(&postgres).await.unwrap();
+    postgres.execute("REINDEX TABLE CONCURRENTLY t").await.unwrap();
+    postgres.crash();
+    postgres.restart().await.unwrap();
+    let client = postgres.connect().await.unwrap();
+    let secret = async || -> String {
+        client.query_one("SELECT secret FROM sharedview.settings", &[]).await.unwrap().get(0)
+    };
+    let earlier = secret().await;
+    let outcome = async { Follower::open(&postgres.url(), catalog).await?.news().await }.await;
+    assert!(secret().await == earlier, "the history has ended: {outcome:?}");
+    outcome.unwrap();
+}
