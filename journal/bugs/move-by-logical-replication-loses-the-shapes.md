@@ -1,21 +1,23 @@
-# A move by logical replication loses the shapes in force
+# A subscriber lost the shapes in force, or stopped at their next change
 
-Found by a model's review of the operator's tools at `ccd6d130`, which saw it once and kept no script.
+A model's review of the operator's tools at `ccd6d130` saw the loss once. The stop was found while mending that. Neither has a script.
 
-## How it shows
+## How it showed
 
-A deployment with no log and no data directories moves to a database that was filled by a subscription. A node that starts with a lower revision serves it, and is healthy. After a dump it would answer 503.
+A deployment with no log and no data directories moved to a database that a subscription had filled. A node that started with a lower revision served it, and was healthy.
+
+If the subscriber began from a full dump, it had the versions. But its subscription then failed for ever at the next change of the shapes, with "could not identify an equality operator for type json".
 
 ## Cause
 
-The trigger `skip_restored_rows` drops whatever is inserted under an empty search path, and so drops the row of `facts` that has the versions.
+The trigger `skip_restored_rows` dropped whatever a subscription inserted, the row of `facts` with the versions included. Each change also deletes the former row. `facts` has `REPLICA IDENTITY FULL`, so a subscriber that has a row with the same `history` goes on to compare the JSON.
 
-## What was considered
+## Fix
 
-The trigger could let that row through. But each change of the shapes deletes it, `facts` has `REPLICA IDENTITY FULL`, and `json` has no equality. A subscriber that had the row would then stop at the next change. So the fix needs another type for that column, or another way to replace the row.
+The trigger lets the new row in under a name of its own, and renames the row that the subscriber had. The deletion that follows then matches nothing. After a move the versions are hearsay, as after a dump.
+
+Another type for the column would break the builds of schema 36, and another column would stop every existing subscriber. A subscriber whose copy of the schema is older than 37 keeps the old trigger. A second subscriber, which began from a dump of the first, can still stop.
 
 ## Test
 
-`known_issue_a_move_by_logical_replication_loses_the_shapes_in_force`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
-
-Open.
+`a_subscriber_follows_changes_of_the_shapes_and_keeps_the_last_for_a_move`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).

@@ -7,20 +7,15 @@ use sv_testbed::{Engine, Postgres, eventually};
 
 use crate::TASKS;
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, warns};
+use crate::shape_changes::{LOOSE, change, file_of, refuses, tight, warns};
 use crate::shape_deploys::{cluster, container, drop_slots, first_rows, serves};
 use crate::shape_instructions::{recorded, single, successor};
 
 /// Copies the versions that one database keeps to another, as a dump does.
 async fn restore(from: &Postgres, to: &Postgres) -> Result<()> {
-    restore_with(from, to, "public").await
-}
-
-async fn restore_with(from: &Postgres, to: &Postgres, search_path: &str) -> Result<()> {
     let kept: String =
         from.connect().await?.query_one("SELECT message::text FROM sharedview.facts", &[]).await?.get(0);
     let to = to.connect().await?;
-    to.execute("SELECT set_config('search_path', $1, false)", &[&search_path]).await?;
     to.execute("DELETE FROM sharedview.facts", &[]).await?;
     to.execute("INSERT INTO sharedview.facts VALUES ('shapes', $1::text::json)", &[&kept]).await?;
     Ok(())
@@ -166,19 +161,29 @@ async fn a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_d
     Ok(())
 }
 
-/// A subscription's worker has an empty search path, and so has a restore of the data alone.
 #[tokio::test]
-#[should_panic(expected = "the replaced file is served")]
-async fn known_issue_a_move_by_logical_replication_loses_the_shapes_in_force() {
-    let rows_after_move = async {
-        let (old, _file, _engine) = single(&of_revision(2, &tight())).await?;
-        let (new, _file, mut engine) = single(&of_revision(1, LOOSE)).await?;
-        engine.wipe()?;
-        drop_slots(&new).await?;
-        restore_with(&old, &new, "").await?;
-        engine.restart().await?;
-        eventually("rows", PATIENCE, || rows(&engine, "kept")).await?;
-        anyhow::Ok(rows(&engine, "mine").await.unwrap_or_default())
-    };
-    assert!(rows_after_move.await.unwrap() != [1, 2], "the replaced file is served");
+async fn a_subscriber_follows_changes_of_the_shapes_and_keeps_the_last_for_a_move() -> Result<()> {
+    let (old, file, engine) = single(&of_revision(1, LOOSE)).await?;
+    let (new, _file, mut moved) = single(&of_revision(1, LOOSE)).await?;
+    moved.wipe()?;
+    drop_slots(&new).await?;
+    restore(&old, &new).await?;
+    old.execute("CREATE PUBLICATION moving FOR TABLE tasks, sharedview.facts").await?;
+    let url = old.url();
+    new.execute(&format!(
+        "CREATE SUBSCRIPTION s CONNECTION '{url}' PUBLICATION moving WITH (copy_data = false)"
+    ))
+    .await?;
+    for (revision, shapes) in [(2, LOOSE), (3, &*tight())] {
+        change(&engine, &file, &of_revision(revision, shapes))?;
+        recorded(&engine, &format!("revision = {revision}")).await?;
+    }
+    old.execute("INSERT INTO tasks VALUES (3, 2, 'later')").await?;
+    let subscriber = new.connect().await?;
+    let has_row = async || Ok(subscriber.query_one("SELECT FROM tasks WHERE id = 3", &[]).await?);
+    eventually("the subscriber", PATIENCE, has_row).await?;
+    new.execute("DROP SUBSCRIPTION s").await?;
+    assert_eq!(subscriber.query("SELECT FROM sharedview.facts", &[]).await?.len(), 2);
+    moved.restart().await?;
+    refuses(&moved, "added, mine, retired").await
 }
