@@ -38,7 +38,7 @@ declare module "@sharedview/client" {
         readonly id: string
         readonly team_id: string
         readonly title: string
-        readonly status: "backlog" | "todo" | "doing" | "done"
+        readonly status: string
         readonly assignee_id: string | null
         readonly rank: number
       }
