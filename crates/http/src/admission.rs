@@ -7,9 +7,10 @@ use std::time::Duration;
 use hyper::StatusCode;
 use sv_model::Position;
 use sv_query::Shape;
-use sv_serve::{Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
+use sv_serve::{Chunk, Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
 use tokio::time::Instant;
 
+use crate::access::crossing::{Crossings, check_outside};
 use crate::access::gate::Gate;
 use crate::access::holder::Holder;
 use crate::access::offset_age::OffsetAges;
@@ -29,6 +30,7 @@ pub struct Admission {
     pub serve: Serve,
     pub offset_ages: OffsetAges,
     pub client_names: ClientNames,
+    crossings: Crossings,
     /// It turns true when the node shuts down, and every live response must end.
     page_memory: Arc<PageMemory>,
 }
@@ -37,7 +39,14 @@ impl Admission {
     pub fn new(gate: Arc<Gate>, serve: Serve) -> Admission {
         let offset_ages = OffsetAges::open(gate.config.offset_ages_file.clone());
         let page_memory = PageMemory::new(gate.config.first_sync_bytes, gate.config.page_bytes);
-        Admission { page_memory, offset_ages, client_names: ClientNames::default(), gate, serve }
+        Admission {
+            page_memory,
+            offset_ages,
+            client_names: ClientNames::default(),
+            crossings: Crossings::default(),
+            gate,
+            serve,
+        }
     }
 
     pub fn page_reader(
@@ -82,10 +91,23 @@ impl Admission {
     pub async fn check_offset(
         &self,
         subscription: &Subscription,
+        place: (Handle, &Offset),
+        ahead: Option<&ReadAhead>,
+        access: (Option<&Holder>, Option<&Grant>),
+    ) -> Result<Handle, Refusal> {
+        Ok(self.check_or_leap(subscription, place, ahead, access, false).await?.0)
+    }
+
+    /// [`Admission::check_offset`] for a caller who, if `can_leap`, sends any [leap](crate::access::crossing) that this
+    /// returns, and goes on from its end.
+    pub async fn check_or_leap(
+        &self,
+        subscription: &Subscription,
         (handle, place): (Handle, &Offset),
         ahead: Option<&ReadAhead>,
         (holder, grant): (Option<&Holder>, Option<&Grant>),
-    ) -> Result<Handle, Refusal> {
+        can_leap: bool,
+    ) -> Result<(Handle, Option<Chunk>), Refusal> {
         let (&Offset::Through(offset) | &Offset::Within(offset, _)) = place else {
             return Err(Refusal::Refetch("unknown_handle"));
         };
@@ -99,22 +121,33 @@ impl Admission {
         {
             return Err(Refusal::Refetch("offset_age"));
         }
+        let mut leap = None;
         if let Some(holder) = holder {
-            handle = match holder.lapse(handle) {
-                None => holder.prolong(handle),
+            (handle, leap) = match holder.lapse(handle) {
+                None => (holder.prolong(handle), None),
                 Some(lapse) => {
-                    Box::pin(lapse.check(&self.serve, subscription, offset)).await?;
-                    holder.seal_across_lapse(handle, offset)
+                    Box::pin(async {
+                        check_outside(subscription, offset, lapse).await?;
+                        // A page has no changes. Its handle keeps the lapse for those that follow.
+                        if matches!(place, Offset::Within(..)) {
+                            return Ok::<_, Refusal>((handle, None));
+                        }
+                        let may_leap = can_leap && handle.seal.is_some_and(|seal| seal.is_syncing);
+                        let (node, from) = ((&self.serve, subscription), (holder.stream(handle), offset));
+                        let crossing = self.crossings.cross(node, from, lapse, may_leap).await?;
+                        Ok((holder.seal_across(handle, offset, &crossing), crossing.leap))
+                    })
+                    .await?
                 }
             };
         }
-        let Some(&ReadAhead { history, position }) = ahead else { return Ok(handle) };
+        let Some(&ReadAhead { history, position }) = ahead else { return Ok((handle, leap)) };
         // A node that is behind those rows must not say that the client is up to date.
         Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
         if history != subscription.history() {
             return Err(Refusal::Refetch("restored"));
         }
-        Ok(handle)
+        Ok((handle, leap))
     }
 
     /// Holds a request to its user's budget for reading the source. A page is read under the meter that this

@@ -36,14 +36,16 @@ pub struct Handle {
 }
 
 /// Proof that a user's stream began at a position, and so may be read from there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Seal {
     pub start: Position,
     pub user: u64,
     /// When the stream's latest token expires, in seconds since 1970. It is zero if access does not rest on a claim.
     pub until: u32,
-    /// Whether there has been a time since the start for which none of the stream's tokens vouches.
-    pub has_lapsed: bool,
+    /// The end of the last stretch of the log for which none of the stream's tokens vouches, or zero.
+    pub lapse_end: Position,
+    /// Whether its first sync has taken several pages, and it has yet to be live. It is set only if `until` is.
+    pub is_syncing: bool,
     pub signature: u64,
     pub receipt: Receipt,
 }

@@ -83,8 +83,7 @@ impl Gate {
     /// A ticket stands for a request to `/v1/shape`, so it opens nothing that such a request could not.
     pub async fn redeem(&self, ticket: &str, caller: &Caller) -> Result<(Shape, Grant), Problem> {
         self.check_path("/v1/shape")?;
-        self.ticket_lifetime()?;
-        let (shape, grant) = self.access.open_ticket(ticket).await?;
+        let (shape, grant) = self.access.open_ticket(ticket, self.ticket_lifetime()?).await?;
         caller.authenticate(Some(&grant.user.connections))?;
         self.access.check_tables(&shape)?;
         Ok((shape, grant))

@@ -11,7 +11,8 @@ use sv_query::{Related, Shape};
 use sv_serve::{Handle, Receipt, Refusal, Seal};
 
 use super::cipher::Cipher;
-use super::term::{Lapse, Term, seconds_since_1970};
+use super::crossing::Crossing;
+use super::term::{Lapse, StreamId, Term, Terms, seconds_since_1970};
 use crate::stream::offset::Offset;
 
 /// The [`Seal::user`] of a request whose proxy did not say whom it is for.
@@ -26,7 +27,7 @@ pub struct Holder {
     key: [u8; 32],
     user: u64,
     has_token: bool,
-    /// It is set if access rests on a claim that the user can lose and regain.
+    /// It is set if access rests on a claim or a ticket, which the user can lose and regain.
     term: Option<Term>,
 }
 
@@ -55,24 +56,47 @@ impl Holder {
         Holder { term, ..self }
     }
 
+    /// Notes that the handle's stream has shown this token, and adds the earlier ones that no handle may have recorded.
+    pub fn recalling(self, terms: &Terms, handle: Option<Handle>) -> Holder {
+        let is_news = |(term, handle): &(Term, Handle)| {
+            handle.seal.is_some_and(|seal| seal.until < term.until) && self.start(*handle).is_ok()
+        };
+        match self.term.zip(handle).filter(is_news) {
+            Some((term, handle)) => self.during(Some(terms.join(self.stream(handle), term))),
+            None => self,
+        }
+    }
+
+    /// It means nothing unless the handle is this holder's.
+    pub fn stream(&self, Handle { identity, seal, .. }: Handle) -> StreamId {
+        let (start, user) = seal.map(|seal| (seal.start.0, seal.user)).unwrap_or_default();
+        let numbers = [identity.epoch.nonce, identity.query, start, user].map(u64::to_le_bytes);
+        *blake3::keyed_hash(&self.key, numbers.as_flattened()).as_bytes().first_chunk().expect("32 bytes")
+    }
+
     /// The handle for a stream that begins at a position which the node has chosen.
     pub fn seal(&self, handle: Handle, start: Position) -> Handle {
-        self.signed(handle, self.unsigned_seal(start))
-    }
-
-    /// The handle for a stream that may go on from the offset in spite of a [`Lapse`].
-    pub fn seal_across_lapse(&self, handle: Handle, offset: Position) -> Handle {
-        self.signed(handle, Seal { has_lapsed: true, ..self.unsigned_seal(offset) })
-    }
-
-    fn unsigned_seal(&self, start: Position) -> Seal {
         let until = self.term.map_or(0, |term| term.until);
-        Seal { start, user: self.user, until, has_lapsed: false, signature: 0, receipt: Receipt::default() }
+        self.signed(handle, Seal { start, user: self.user, until, ..Seal::default() })
     }
 
-    /// The time between the tokens that the handle's stream has shown and this one, if there is any.
+    /// The handle for a stream that has got over a [`Lapse`] from this offset. After a leap it cannot go back.
+    pub fn seal_across(&self, handle: Handle, offset: Position, crossing: &Crossing) -> Handle {
+        let (seal, lapse_end) = (handle.seal.unwrap_or_default(), crossing.end);
+        let start = if crossing.leap.is_some() { lapse_end } else { offset };
+        self.prolong(self.signed(handle, Seal { start, lapse_end, ..seal }))
+    }
+
+    /// Sets [`Seal::is_syncing`] in a handle that has been checked.
+    pub fn syncing(&self, handle: Handle, is_syncing: bool) -> Handle {
+        let seal = handle.seal.filter(|seal| seal.until != 0 && seal.is_syncing != is_syncing);
+        seal.map_or(handle, |seal| self.signed(handle, Seal { is_syncing, ..seal }))
+    }
+
+    /// The time between the tokens that the handle's stream has shown and this one, if there is any. A proxy's stream
+    /// has none before its first ticket.
     pub fn lapse(&self, handle: Handle) -> Option<Lapse> {
-        self.term?.lapse_after(handle.seal?.until)
+        self.term?.lapse_after(handle.seal.filter(|seal| self.has_token || seal.until != 0)?.until)
     }
 
     /// Adds this token's term to a handle that has been checked, and whose stream has had no lapse since.
@@ -132,10 +156,10 @@ impl Holder {
 
     /// It is short, since it can be tested only by asking a node. It leaves out what changes while a stream goes on.
     fn signature(&self, Handle { identity, .. }: Handle, seal: Seal) -> u64 {
-        let Seal { start, user, until, has_lapsed, .. } = seal;
-        let term = u64::from(until) << 1 | u64::from(has_lapsed);
-        let all = [identity.epoch.number.into(), identity.epoch.nonce, identity.query, start.0, user, term];
-        let signed = &all.map(u64::to_le_bytes)[..all.len() - usize::from(term == 0)];
+        let Seal { start, user, until, lapse_end, is_syncing, .. } = seal;
+        let (epoch, term) = (identity.epoch, u64::from(until) << 1 | u64::from(is_syncing));
+        let all = [epoch.number.into(), epoch.nonce, identity.query, start.0, user, term, lapse_end.0];
+        let signed = &all.map(u64::to_le_bytes)[..if (term, lapse_end.0) == (0, 0) { 5 } else { 7 }];
         number(blake3::keyed_hash(&self.key, signed.as_flattened()).into())
     }
 }

@@ -2,6 +2,7 @@
 
 pub mod cipher;
 mod claims;
+pub mod crossing;
 pub mod error;
 pub mod gate;
 pub mod holder;

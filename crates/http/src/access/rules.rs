@@ -21,7 +21,7 @@ use super::parameters::Parameters;
 use super::quota::{FilterHold, Limits, Quotas, ShapeId, User};
 use super::secret::{HttpSecret, LINE_ENDS};
 use super::tables::AllowedTables;
-use super::term::Term;
+use super::term::{Term, Terms};
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
 use crate::access::cipher::Cipher;
@@ -32,6 +32,7 @@ pub struct Access {
     pub(crate) cipher: Cipher,
     /// Whether the metrics and the details of health need no secret.
     pub(crate) has_open_metrics: bool,
+    pub(crate) terms: Terms,
     tables: Option<AllowedTables>,
     named: Option<Named>,
     quotas: Quotas,
@@ -67,6 +68,7 @@ impl Access {
             secret: HttpSecret::new(secret),
             cipher,
             has_open_metrics: false,
+            terms: Terms::default(),
             tables: None,
             named: None,
             quotas,
@@ -149,10 +151,15 @@ impl Access {
     }
 
     /// A ticket's shape is parsed as its request was. It counts towards its user's limits, as if it were named.
-    pub(crate) async fn open_ticket(&self, text: &str) -> Result<(Shape, Grant), Problem> {
+    pub(crate) async fn open_ticket(
+        &self,
+        text: &str,
+        lifetime: Duration,
+    ) -> Result<(Shape, Grant), Problem> {
         let (ticket, expiry) = Ticket::open(&self.cipher, text)?;
         let shape = self.shape_of_proxy(&mut Parameters::parse(&ticket.query)?)?;
-        let holder = Holder::behind_proxy(&self.cipher, &shape, Some(&ticket.user));
+        let term = Term::of_ticket(ticket.expiry, lifetime);
+        let holder = Holder::behind_proxy(&self.cipher, &shape, Some(&ticket.user)).during(Some(term));
         self.grant(&ticket.user, holder, &shape, expiry).await.map(|grant| (shape, grant))
     }
 

@@ -38,7 +38,7 @@ const MAX_BYTES: usize = MAX_FRAME_BYTES - 2048;
 pub struct Ticket {
     pub user: String,
     pub query: String,
-    expiry: SystemTime,
+    pub expiry: SystemTime,
 }
 
 impl Ticket {

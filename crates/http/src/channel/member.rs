@@ -41,6 +41,8 @@ pub struct Member {
     pub framer: Option<Box<Framer>>,
     /// It is set while the client waits for its first rows.
     pub first_page: Option<Arc<FirstPage>>,
+    /// Whether it was a member at the cursor, so that no checkpoint may pass it by.
+    pub is_resumed: bool,
     pub has_joined: bool,
     refetches_window: bool,
 }
@@ -85,6 +87,7 @@ impl Member {
             witness: None,
             framer: None,
             first_page: None,
+            is_resumed: false,
             has_joined: false,
             refetches_window: false,
         })
@@ -96,6 +99,10 @@ impl Member {
 
     fn shape(&self) -> Shape {
         self.shape.shape()
+    }
+
+    fn holder_of(&self, handle: Option<Handle>) -> Option<Holder> {
+        self.holder.map(|holder| holder.recalling(&self.admission.gate.access.terms, handle))
     }
 
     pub fn expiry(&self) -> Option<Instant> {
@@ -132,7 +139,7 @@ impl ChannelShape for Member {
 
     /// A member ends when its token does, so it has had no lapse since it was admitted.
     fn prolong(&self, handle: Handle) -> Handle {
-        self.holder.map_or(handle, |holder| holder.prolong(handle))
+        self.holder_of(Some(handle)).map_or(handle, |holder| holder.syncing(holder.prolong(handle), false))
     }
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
@@ -140,7 +147,8 @@ impl ChannelShape for Member {
         let shape = self.shape();
         // It may be admitted again when it has gone further.
         let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
-        let holder = self.holder;
+        let holder = self.holder_of(client.handle);
+        let can_leap = !self.is_resumed && !self.has_joined;
         let may_refetch = self.refetches_window && !self.has_joined;
         let not_before = self.not_before.clone().filter(|_| !self.has_joined);
         let first_page = self.first_page.clone().filter(|_| client.received == Received::Nothing);
@@ -168,7 +176,7 @@ impl ChannelShape for Member {
                     &admission,
                     &shape,
                     client,
-                    (witness.map(|it| it.1), may_refetch),
+                    (witness.map(|it| it.1), may_refetch, can_leap),
                     (holder.as_ref(), grant.as_deref()),
                 )
             };
@@ -182,7 +190,7 @@ async fn admit_once(
     admission: &Admission,
     shape: &Shape,
     client: Resumption,
-    (witness, may_refetch): (Option<Witness>, bool),
+    (witness, may_refetch, can_leap): (Option<Witness>, bool, bool),
     (holder, grant): (Option<&Holder>, Option<&Grant>),
 ) -> Result<Admitted, Problem> {
     let offset = client.received.position().unwrap_or_default();
@@ -190,10 +198,13 @@ async fn admit_once(
         admission.meter(shape, Offset::Through(offset), grant).await?;
     }
     let respond = |subscription: Subscription, handle| async move {
-        let handle = admission
-            .check_offset(&subscription, (handle, &Offset::Through(offset)), None, (holder, grant))
-            .await?;
+        let place = (handle, &Offset::Through(offset));
+        let (handle, leap) =
+            admission.check_or_leap(&subscription, place, None, (holder, grant), can_leap).await?;
         subscription.confirm(offset, witness).await?;
+        if let Some(leap) = leap {
+            return Ok(Admitted::leaping(subscription, shape, handle, leap));
+        }
         let admitted = Admitted::new(subscription, shape, handle, offset).await?.joining_from(offset);
         match shape.window.as_ref().filter(|_| shape.relations.is_empty()) {
             _ if !may_refetch => Ok(admitted),

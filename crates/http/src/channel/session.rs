@@ -36,6 +36,8 @@ const FRAME_COST: Duration = Duration::from_millis(10);
 const MAX_DEBT: Duration = Duration::from_secs(30);
 /// A channel with no shapes counts towards no user's limits, so it may have only this much waiting to be sent.
 const MAX_REFUSAL_BYTES: usize = 16 << 10;
+/// A shape whose token has expired waits for its last checkpoint until no changes have been sent for this long.
+const LAST_CHECKPOINT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// What a transport has received.
 #[derive(Debug, PartialEq)]
@@ -70,6 +72,8 @@ pub struct Session {
     forgiven_at: Instant,
     /// When the first of the shapes' tokens expires. A channel with no shapes ends at this time instead.
     deadline: Option<Instant>,
+    /// It is set while shapes whose tokens have expired wait for a [last checkpoint](Channel::wind_up), until this time.
+    last_call: Option<Instant>,
     /// The frames for the next write.
     outbox: Vec<NodeFrame>,
     outbox_bytes: usize,
@@ -101,6 +105,7 @@ impl Session {
             last_checkpoint,
             forgiven_at: now,
             deadline,
+            last_call: None,
             outbox,
             outbox_bytes,
         })
@@ -211,6 +216,7 @@ impl Session {
             match member.and_then(|member| Ok((member, entry.resumption(cursor)?))) {
                 Ok((mut member, client)) if entry.offset.is_none() => {
                     member.witness = client.received.position().zip(cursor_witness);
+                    member.is_resumed = true;
                     self.channel.resume(entry.id, member, client);
                 }
                 Ok((_, client)) if client.received == Received::Nothing && self.has_most_opening() => {
@@ -246,7 +252,9 @@ impl Session {
         let mut tokens = BadTokens::default();
         for id in ids {
             self.count_frame()?;
-            let Some(member) = self.channel.shape_mut(id).filter(|it| it.expiry().is_some()) else {
+            // One that is only waiting for its last checkpoint may have had a lapse of access.
+            let is_valid = |it: &&mut Member| it.expiry().is_some_and(|expiry| expiry > Instant::now());
+            let Some(member) = self.channel.shape_mut(id).filter(is_valid) else {
                 continue;
             };
             match tokens.unless_refused(Some(token), member.renew(&self.caller, token)).await {
@@ -277,17 +285,27 @@ impl Session {
         };
     }
 
+    /// A client by POST cannot renew a token, and would begin a transaction or a catch-up again with each new one.
     fn end_expired_shapes(&mut self, now: Instant) {
-        if self.is_open && self.deadline.is_some_and(|deadline| deadline <= now) {
-            let has_expired =
-                |(_, member): &(_, &Member)| member.expiry().is_some_and(|expiry| expiry <= now);
-            let expired: Vec<_> = self.channel.shapes().filter(has_expired).map(|(id, _)| id).collect();
-            for id in expired {
-                self.end(id, Problem::other(StatusCode::UNAUTHORIZED, "the token has expired"));
-                self.deadline = None;
+        if self.last_call.is_none() {
+            if !self.is_open || self.deadline.is_none_or(|deadline| deadline > now) {
+                return;
             }
-            self.update_deadline();
+            self.channel.wind_up();
         }
+        let last_call = *self.last_call.get_or_insert(now + LAST_CHECKPOINT_PATIENCE);
+        if self.channel.is_winding_up() && now < last_call {
+            return self.deadline = Some(last_call);
+        }
+        let has_expired = |(_, member): &(_, &Member)| member.expiry().is_some_and(|expiry| expiry <= now);
+        let expired: Vec<_> = self.channel.shapes().filter(has_expired).map(|(id, _)| id).collect();
+        for id in expired {
+            self.end(id, Problem::other(StatusCode::UNAUTHORIZED, "the token has expired"));
+            self.deadline = None;
+        }
+        self.channel.go_on();
+        self.last_call = None;
+        self.update_deadline();
     }
 
     fn send(&mut self, frame: NodeFrame) {
@@ -360,13 +378,20 @@ impl Session {
             let mut replaced = pin!(replaced.notified());
             // Resetting the timer for every write would be costly. It is left to fire early, and is then set again.
             let (mut timer, mut sent) = (pin!(sleep_until(Instant::now())), Instant::now());
-            let mut owes_heartbeat = false;
+            let (mut owes_heartbeat, mut has_sent_changes) = (false, false);
             let close = loop {
                 if !self.outbox.is_empty() {
                     for write in into_writes(self.take_outbox()) {
                         yield write;
                     }
                     (sent, owes_heartbeat) = (Instant::now(), false);
+                }
+                if std::mem::take(&mut has_sent_changes) && self.last_call.is_some() {
+                    self.last_call = Some(Instant::now() + LAST_CHECKPOINT_PATIENCE);
+                }
+                self.end_expired_shapes(Instant::now());
+                if !self.outbox.is_empty() {
+                    continue;
                 }
                 let due = self.deadline.map_or(sent + heartbeat, |deadline| deadline.min(sent + heartbeat));
                 if !owes_heartbeat && (due < timer.deadline() || timer.is_elapsed()) {
@@ -386,7 +411,10 @@ impl Session {
                     () = std::future::ready(()), if owes_heartbeat => Wake::Nothing,
                 };
                 let now = Instant::now();
-                self.end_expired_shapes(now);
+                // The changes in hand may lead to the last checkpoint.
+                if self.last_call.is_none() || !matches!(wake, Wake::Channel(_)) {
+                    self.end_expired_shapes(now);
+                }
                 let (changes, checkpoint) = match wake {
                     Wake::Client(Err(close)) | Wake::Channel(Err(close)) => break close,
                     Wake::Client(Ok(received)) => match Box::pin(self.receive(received)).await {
@@ -416,6 +444,7 @@ impl Session {
                     Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => (changes, checkpoint),
                 };
                 self.introduce(&changes, checkpoint.as_ref());
+                has_sent_changes = !changes.is_empty();
                 for changes in changes {
                     let (mut rest, mut must_give_way) = (changes.events(), false);
                     while must_give_way || !rest.is_empty() {
@@ -424,7 +453,6 @@ impl Session {
                                 yield write;
                             }
                             self.channel.give_way().await;
-                            self.end_expired_shapes(Instant::now());
                         }
                         must_give_way = self.encode(&changes, &mut rest, checkpoint.is_some());
                     }

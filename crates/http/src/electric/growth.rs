@@ -4,18 +4,23 @@
 //! some position is sent the larger one's first sync at that position, less its start. No node remembers anything for it.
 
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use sv_model::Position;
 use sv_query::{Shape, Window};
 use sv_serve::{Handle, Refusal, Serve, Subscription, admit};
+use tokio::time::timeout;
 
 use super::request::{Continuation, Mode};
+use crate::access::crossing::LAPSED;
 use crate::access::rules::Grant;
-use crate::access::term::LAPSED;
 use crate::admission::Admission;
 use crate::stream::framer::Dialect;
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
+
+/// A refetch is likely to be quicker than reading for longer, to see whether a window changed within a lapse.
+const LAPSE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A window that a client has been shown to hold.
 pub struct SmallerWindow {
@@ -50,12 +55,6 @@ impl SmallerWindow {
         }
         let smaller = Shape { window: Some(Window { limit, ..window }), ..shape.clone() };
         let check = |subscription: Subscription, handle| async move {
-            // The smaller window's changes do not say what the larger one held meanwhile.
-            if continuation.holder.is_some_and(|holder| holder.lapse(handle).is_some())
-                || handle.seal.is_some_and(|seal| seal.has_lapsed)
-            {
-                return Err(LAPSED);
-            }
             let access = (continuation.holder.as_ref(), grant);
             let handle =
                 admission.check_offset(&subscription, (handle, &continuation.offset), None, access).await?;
@@ -73,7 +72,25 @@ impl SmallerWindow {
         (best, handle): (Subscription, Handle),
     ) -> Result<(Subscription, Handle), Refusal> {
         let larger = self.handle.grow_into(serve, (shape, best), self.at).await?;
+        // The smaller window's changes do not say what the larger one held during a lapse of access.
+        if let Some(seal) = self.handle.seal.filter(|seal| self.at < seal.lapse_end) {
+            timeout(LAPSE_PATIENCE, check_unchanged(&larger, self.at, seal.lapse_end))
+                .await
+                .map_err(|_| LAPSED)??;
+        }
         let handle = Handle { paths: larger.paths(), ..handle };
         Ok((larger, handle))
+    }
+}
+
+async fn check_unchanged(window: &Subscription, from: Position, through: Position) -> Result<(), Refusal> {
+    let mut feed = window.follow(from);
+    loop {
+        let chunk = feed.next().await?;
+        if chunk.events.first().is_some_and(|event| event.candidate.position <= through) {
+            return Err(LAPSED);
+        } else if !chunk.events.is_empty() || chunk.through >= Some(through) {
+            return Ok(());
+        }
     }
 }

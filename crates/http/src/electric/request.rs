@@ -53,6 +53,8 @@ pub struct Continuation {
     pub handle: Option<Handle>,
     /// Whose seal the handle must have. It comes from authorising the request.
     pub holder: Option<Holder>,
+    /// When its token or its ticket expires, and a live response must end.
+    pub expiry: Option<tokio::time::Instant>,
     /// The client may have rows of subsets, and none of their replies has given it a start.
     pub has_no_start: bool,
     pub expired_handle: Option<Handle>,
@@ -187,6 +189,7 @@ impl Parameters<'_> {
             nonce: of_subset.map_or(0, |it| it.nonce),
             handle,
             holder: None,
+            expiry: None,
             has_no_start,
             comparison: None,
             grows_from: (self.grows_from.as_deref().map(str::parse).transpose())

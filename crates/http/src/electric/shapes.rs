@@ -178,23 +178,24 @@ impl Shapes {
 
     /// [`Admission::check_offset`] for a stream. It also returns the earliest position at which the client's rows can be exact, and
     /// so at which a response may end. A client keeps the offset of only one subset, and any node may have read another
-    /// as far as it had come.
+    /// as far as it had come. Last comes any leap, which an event stream cannot send, since its handle precedes its changes.
     async fn exact_from(
         &self,
         subscription: &Subscription,
         (handle, offset): (Handle, Position),
         continuation: &Continuation,
         grant: Option<&Grant>,
-    ) -> Result<(Handle, Position), Refusal> {
+    ) -> Result<(Handle, Position, Option<Chunk>), Refusal> {
         let (ahead, holder) = (continuation.ahead.as_deref(), continuation.holder.as_ref());
         if ahead.is_some() {
             Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
         }
-        let handle = self
-            .admission
-            .check_offset(subscription, (handle, &continuation.offset), ahead, (holder, grant))
-            .await?;
-        Ok((handle, ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset))))
+        let can_leap =
+            continuation.mode != Mode::Events && ahead.is_none() && !continuation.wants_only_changes;
+        let place = (handle, &continuation.offset);
+        let (handle, leap) =
+            self.admission.check_or_leap(subscription, place, ahead, (holder, grant), can_leap).await?;
+        Ok((handle, ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset)), leap))
     }
 
     /// The rare paths are boxed, because an idle long poll keeps this future in memory.
@@ -207,7 +208,7 @@ impl Shapes {
         meter: &Option<Arc<Meter>>,
     ) -> Result<Reply, Refusal> {
         let subscription = &subscription;
-        let (mut handle, exact_from) = match continuation.offset {
+        let (mut handle, exact_from, leap) = match continuation.offset {
             Offset::Through(at) | Offset::Within(at, _) => {
                 let exact_from = self.exact_from(subscription, (handle, at), continuation, grant).await?;
                 Box::pin(confirm(subscription, at, continuation)).await?;
@@ -216,14 +217,26 @@ impl Shapes {
             _ => {
                 Box::pin(self.admission.await_source(subscription, continuation.holder.as_ref())).await?;
                 self.admission.earliest_offset(subscription, grant);
-                (handle, Position::default())
+                (handle, Position::default(), None)
             }
         };
         let dialect = continuation.dialect();
         let reader = |at| self.admission.page_reader(subscription, at, grant);
         let mut is_due = false;
         let (offset, up_to_date, body) = match &continuation.offset {
+            Offset::Through(_) if let Some(leap) = leap => {
+                let end = leap.through.expect("a leap is whole");
+                let up_to_date = leap.current || continuation.mode == Mode::LongPoll;
+                let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+                let body = Box::pin(changes_through(end, up_to_date, leap, subscription.follow(end), framer));
+                (Offset::Through(end), up_to_date, body.await?)
+            }
             Offset::Through(after) => {
+                if let Some(holder) =
+                    continuation.holder.as_ref().filter(|_| continuation.mode != Mode::CatchUp)
+                {
+                    handle = holder.syncing(handle, false);
+                }
                 let answer =
                     self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?;
                 is_due = answer.is_none();
@@ -263,6 +276,10 @@ impl Shapes {
                 (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
             }
         };
+        if let (Some(holder), Offset::Start, false) = (&continuation.holder, &continuation.offset, up_to_date)
+        {
+            handle = holder.syncing(handle, true);
+        }
         let witness = match offset {
             Offset::Through(at) | Offset::Within(at, _) => subscription.witness(at).await?,
             _ => None,
@@ -329,7 +346,7 @@ impl Shapes {
         grant: Option<&Grant>,
     ) -> Result<Option<Answer>, Refusal> {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
-        let (expiry, dialect) = (grant.map(|grant| grant.expiry), continuation.dialect());
+        let (expiry, dialect) = (continuation.expiry, continuation.dialect());
         let mut feed = subscription.follow(after);
         let mut draining = continuation.drain.subscribe();
         if mode == Mode::Events {

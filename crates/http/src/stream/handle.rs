@@ -15,7 +15,7 @@ const BYTES: usize = 61;
 /// A [`Seal`] follows the other fields. It is a multiple of three bytes, so the last character still has only two bits.
 const SEALED_BYTES: usize = BYTES + 24;
 /// Then come the seal's other fields, unless all are zero. These are a multiple of three bytes too.
-const TIMED_BYTES: usize = SEALED_BYTES + 15;
+const TIMED_BYTES: usize = SEALED_BYTES + 21;
 
 /// A handle can be followed by this character and a note, such as a [`Start`](crate::electric::start::Start).
 const NOTE_SEPARATOR: char = '.';
@@ -91,7 +91,8 @@ pub fn parse(text: &str) -> Option<Handle> {
         signature: bytes.get_u64(),
         until: bytes.get_u32(),
         receipt: Receipt { time: bytes.get_u32(), signature: bytes.get_u32() },
-        has_lapsed: bytes.get_uint(3) != 0,
+        lapse_end: Position(bytes.get_u64()),
+        is_syncing: bytes.get_u8() != 0,
     };
     let seal = (length >= SEALED_BYTES).then_some(seal);
     Some(Handle { identity, incarnation, table, salt, paths, takes_upserts, seal })
@@ -119,7 +120,8 @@ fn encode(format: u8, handle: Handle) -> String {
         for number in [seal.until, seal.receipt.time, seal.receipt.signature] {
             bytes.put_u32(number);
         }
-        bytes.put_uint(seal.has_lapsed.into(), 3);
+        bytes.put_u64(seal.lapse_end.0);
+        bytes.put_u8(seal.is_syncing.into());
     }
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }

@@ -81,6 +81,10 @@ pub struct Channel<S: ChannelShape> {
     owes_checkpoint: bool,
     /// Whether the last checkpoint was behind.
     was_behind: bool,
+    /// The position of the last checkpoint on this connection.
+    last_checkpoint: Position,
+    /// Nothing beyond it is sent. See [`Channel::wind_up`].
+    ceiling: Option<Position>,
 }
 
 type WitnessRead = BoxFuture<'static, Result<Option<Witness>, Refusal>>;
@@ -97,6 +101,8 @@ impl<S: ChannelShape> Channel<S> {
             paths_checked: None,
             old_witness: None,
             last_witness: None,
+            last_checkpoint: Position::default(),
+            ceiling: None,
             serve,
             history,
             slots,
@@ -173,9 +179,10 @@ impl<S: ChannelShape> Channel<S> {
     }
 
     /// Asks for a checkpoint although nothing has changed, which keeps an idle client's cursor young. There is none
-    /// while the node does not hear the log or a member is catching up, since the client is then not up to date.
+    /// while the node does not hear the log, or while a member is catching up and has got no further.
     pub fn request_checkpoint(&mut self) {
-        if self.serve.front().health().is_ok() && self.members().all(Slot::has_feed) {
+        let has_advanced = self.members().all(|member| member.complete() > self.floor);
+        if self.serve.front().health().is_ok() && (has_advanced || self.members().all(Slot::has_feed)) {
             let (earlier, was_owed) = (self.serve.front().earlier_frontier(), self.owes_checkpoint);
             self.owes_checkpoint = true;
             // A member may be much further than its lane. The answer then wakes the channel.
@@ -184,6 +191,35 @@ impl<S: ChannelShape> Channel<S> {
                 return;
             }
         }
+        self.wakeup.set();
+    }
+
+    /// Call it before ending shapes that the client will bring back. If that would lose a part of a transaction or of a
+    /// catch-up, the channel now goes to one more checkpoint, and sends no transaction that it had yet to reach.
+    pub fn wind_up(&mut self) {
+        let has_begun = |slot: &&mut Slot<S>| slot.is_admitted() && slot.begun() > slot.earliest;
+        if self.members().next().is_none()
+            && let Some(furthest) = self.slots.iter_mut().filter(has_begun).max_by_key(|slot| slot.begun())
+        {
+            furthest.standing = Standing::Unannounced;
+        }
+        let Some(reached) = self.members().map(Slot::complete).min() else { return };
+        let has_more = self.floor > self.last_checkpoint
+            || reached > self.last_checkpoint && !self.members().all(Slot::is_current);
+        if has_more && self.members().all(Slot::is_admitted) {
+            (self.ceiling, self.owes_checkpoint) = (Some(reached.max(self.floor)), true);
+            self.wakeup.set();
+        }
+    }
+
+    /// Whether the checkpoint of [`Channel::wind_up`] is still to come.
+    pub fn is_winding_up(&self) -> bool {
+        self.ceiling.is_some() && self.owes_checkpoint
+    }
+
+    /// Undoes [`Channel::wind_up`], once the shapes have been removed.
+    pub fn go_on(&mut self) {
+        self.ceiling = None;
         self.wakeup.set();
     }
 
@@ -350,6 +386,7 @@ impl<S: ChannelShape> Channel<S> {
         };
         // Every member must finish a transaction that all have begun, so its parts can be sent as they come.
         let through = position.or(self.members().map(Slot::begun).min()).unwrap_or(Position(u64::MAX));
+        let through = self.ceiling.map_or(through, |ceiling| through.min(ceiling));
         let mut changes = SmallVec::<[Changes; 2]>::new();
         for slot in &mut self.slots {
             let Some(taken) = slot.take_through(through) else { continue };
@@ -358,7 +395,7 @@ impl<S: ChannelShape> Channel<S> {
             changes.push(taken);
         }
         let checkpoint = position.map(|position| {
-            (self.floor, self.owes_checkpoint) = (position, false);
+            (self.floor, self.last_checkpoint, self.owes_checkpoint) = (position, position, false);
             self.last_witness = witness.map(|witness| (position, witness));
             let joined = self.slots.iter_mut().filter_map(|slot| slot.pass_checkpoint(position)).collect();
             self.was_behind = self.is_behind(position);
@@ -378,7 +415,13 @@ impl<S: ChannelShape> Channel<S> {
                 && slot.is_current()
                 && slot.complete() >= slot.earliest.max(self.floor).max(self.cursor)
         };
-        let position = self.slots.iter().filter(can_join).map(Slot::complete).fold(position, Position::min);
+        let position = self
+            .slots
+            .iter()
+            .filter(can_join)
+            .map(Slot::complete)
+            .chain(self.ceiling)
+            .fold(position, Position::min);
         let is_whole = position >= self.floor || planted!("checkpoint-inside-a-transaction");
         let is_possible = is_whole && self.members().all(Slot::is_admitted);
         let is_wanted = self.owes_checkpoint

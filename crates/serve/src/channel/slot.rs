@@ -60,6 +60,13 @@ impl Admitted {
         Ok(Admitted { handle, first: feed.next().await?, feed, earliest: offset })
     }
 
+    /// For a shape that is to join, and whose first chunk passes over positions at which its rows will not be exact.
+    pub fn leaping(subscription: Subscription, shape: &Shape, handle: Handle, leap: Chunk) -> Admitted {
+        subscription.keep_shape(shape);
+        let end = leap.through.expect("a leap is whole");
+        Admitted { handle, first: leap, feed: subscription.follow(end), earliest: end }
+    }
+
     /// Orders a refetch if the client has been away for [`Config::resume_grace`](crate::config::Config::resume_grace), and has
     /// missed more changes than this. It reads no further than it must, and a failure leaves the client to resume.
     pub async fn unless_missed(self, most: usize) -> Result<Admitted, Refusal> {

@@ -1,14 +1,17 @@
 //! Somebody who has been let in again wants what came and went while they were shut out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anyhow::ensure;
 use jsonwebtoken::get_current_timestamp;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use sv_testbed::eventually;
+use tokio::time::{sleep, timeout};
 
 use super::{KEY, SECRET, bearer, signed, world_with};
 use crate::channel::{Channel, Transport, entry};
-use crate::client::Page;
+use crate::client::{Client, PATIENCE, Page};
 use crate::{World, ids};
 
 const SHAPES: &str = "
@@ -142,32 +145,235 @@ async fn a_new_stream_of_subsets_inherits_no_lapse() {
     assert!(next.status == 200 && !next.text().contains("complaint"), "{next:?}");
 }
 
-/// The client asks for a token only when it has read a page. Each new attempt would end in the same way.
-#[tokio::test]
-#[should_panic(expected = "a first sync began again because a page outlasted its token")]
-async fn known_issue_a_slow_page_of_busy_rows_counts_as_a_lapse() {
-    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--page-bytes", "64KiB"]).await;
-    world.sql("INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(10, 200) n").await;
-    let get = async |place: &str, lifetime| {
-        let member = bearer(&world, &token(get_current_timestamp(), lifetime));
-        member.get(&format!("/v1/shapes/docs?{place}")).await
-    };
-    get("offset=-1", 3600).await;
-    let first = get("offset=-1", LIFETIME).await;
-    assert!(first.status == 200 && !first.text().contains("up-to-date"));
-    complain_after_expiry(&world, get_current_timestamp()).await;
-    assert!(
-        get(&first.place(), 3600).await.status != 409,
-        "a first sync began again because a page outlasted its token"
-    );
+/// A client's rows, by their relation and key.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Rows(BTreeMap<String, Value>);
+
+impl Rows {
+    fn apply(&mut self, messages: &[Value]) {
+        for message in messages.iter().filter(|it| it["value"].is_object()) {
+            let (headers, value) = (&message["headers"], &message["value"]);
+            assert_ne!(value["body"], "complaint");
+            let key = format!("{} {}", headers["related"], message["key"]);
+            match headers["operation"].as_str().unwrap() {
+                "insert" => assert!(self.0.insert(key, value.clone()).is_none()),
+                "delete" => assert!(self.0.remove(&key).is_some()),
+                _ => (self.0.get_mut(&key).unwrap().as_object_mut().unwrap())
+                    .extend(value.as_object().unwrap().clone()),
+            }
+        }
+    }
+
+    /// Takes this page and the following ones, through the first that `is_last`.
+    async fn follow(
+        &mut self,
+        client: &Client,
+        path: &str,
+        mut page: Page,
+        is_last: fn(&Page) -> bool,
+    ) -> Page {
+        loop {
+            self.apply(&page.messages());
+            if is_last(&page) {
+                return page;
+            }
+            page = client.get(&format!("{path}&{}", page.place())).await;
+        }
+    }
 }
 
-/// A proxy's refusals never reach the engine, so to it the client has only been offline.
+fn is_up_to_date(page: &Page) -> bool {
+    page.headers.contains_key("electric-up-to-date")
+}
+
+/// The client asks for a token only when it has read a page. Each new attempt would end in the same way.
+#[tokio::test]
+async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--page-bytes", "64KiB"]).await;
+    world.sql("INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(10, 200) n").await;
+    let paths =
+        ["docs?", "docs?order_by=id&limit=150", "docs?replica=full", "tasks?include=%7B%22docs%22:%7B%7D%7D"]
+            .map(|path| format!("/v1/shapes/{path}"));
+    let member = |lifetime| bearer(&world, &token(get_current_timestamp(), lifetime));
+    for path in &paths {
+        member(3600).get(&format!("{path}&offset=-1")).await;
+    }
+    let mut firsts = Vec::new();
+    for path in &paths {
+        firsts.push(member(LIFETIME).get(&format!("{path}&offset=-1")).await);
+    }
+    world.sql("UPDATE docs SET body = 'while they had access' WHERE id IN (10, 11)").await;
+    let meanwhile = complain_after_expiry(&world, get_current_timestamp()).await;
+    for change in [
+        "UPDATE docs SET body = 'complaint' WHERE id IN (11, 12, 13, 14)",
+        "UPDATE docs SET body = repeat('x', 1000) WHERE id = 12; DELETE FROM docs WHERE id IN (11, 15)",
+        "UPDATE docs SET org = 'other' WHERE id = 13; UPDATE docs SET id = 4, body = 'moved' WHERE id = 14",
+        "INSERT INTO docs VALUES (15, 'back'), (5, 'complaint')",
+        "UPDATE docs SET body = 'new' WHERE id = 5",
+    ] {
+        world.sql(change).await;
+    }
+
+    let latest = token(get_current_timestamp(), 3600);
+    let returned = bearer(&world, &latest);
+    for (path, first) in paths.iter().zip(firsts) {
+        let (mut expected, mut rows) = (Rows::default(), Rows::default());
+        expected
+            .follow(&returned, path, returned.get(&format!("{path}&offset=-1")).await, is_up_to_date)
+            .await;
+        assert!(first.synced_through().is_none(), "{path} has only one page");
+        let (_, page) = first.header("electric-offset").split_once('_').unwrap();
+        let forged = format!("{path}&handle={}&offset={meanwhile}_{page}", first.header("electric-handle"));
+        assert_eq!(returned.get(&forged).await.status, 409);
+        let last = rows.follow(&returned, path, first, |page| page.synced_through().is_some()).await;
+
+        let open = json!({ "type": "open", "token": latest, "shapes": [entry(0, path, &last)] });
+        let joined = Channel::open(&world.client, Transport::WebSocket, &[open]).await.changes().await;
+        let mut by_channel = rows.clone();
+        by_channel.apply(&joined.changes[&0]);
+        let leap = returned.get(&format!("{path}&{}", last.place())).await;
+        let leap = rows.follow(&returned, path, leap, is_up_to_date).await;
+        assert!(rows == expected && by_channel == expected, "{path}");
+        for offset in [last.header("electric-offset"), &format!("{meanwhile}_0")] {
+            let back = format!("{path}&handle={}&offset={offset}", leap.header("electric-handle"));
+            assert_eq!(returned.get(&back).await.status, 409);
+        }
+    }
+}
+
+/// No response brings the client a handle, as when a lock holds its shape up.
+#[tokio::test]
+async fn tokens_count_though_their_requests_get_nowhere() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY]).await;
+    let member = |issued, lifetime| bearer(&world, &token(issued, lifetime));
+    member(get_current_timestamp(), 3600).get("/v1/shapes/docs?offset=-1").await;
+    let issued = get_current_timestamp();
+    let place = member(issued, LIFETIME).get("/v1/shapes/docs?offset=-1").await.place();
+    member(issued, 3600).get(&format!("/v1/shapes/docs?{place}")).await;
+    complain_after_expiry(&world, issued).await;
+    let next = member(get_current_timestamp(), 3600).get(&format!("/v1/shapes/docs?{place}&live=true")).await;
+    assert!(next.text().contains("complaint"), "{next:?}");
+}
+
+#[tokio::test]
+async fn a_window_grows_after_a_lapse() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY]).await;
+    let (path, larger) =
+        ("/v1/shapes/docs?order_by=id&limit=1", "/v1/shapes/docs?order_by=id&limit=3&grows_from=1");
+    let member = |lifetime| bearer(&world, &token(get_current_timestamp(), lifetime));
+    member(3600).get(&format!("{path}&offset=-1")).await;
+    let first = member(LIFETIME).get(&format!("{path}&offset=-1")).await;
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    let mut resumed = member(3600).get(&format!("{path}&{}", first.place())).await;
+    while !is_up_to_date(&resumed) {
+        resumed = member(3600).get(&format!("{path}&{}", resumed.place())).await;
+    }
+    assert_eq!(ids(&member(3600).get(&format!("{larger}&{}", resumed.place())).await.messages()), [3]);
+}
+
+/// A search of 2,000 rows, none of which matches it.
+const SEARCHED: &str = "INSERT INTO docs SELECT n, repeat(md5(n::text), 8) FROM generate_series(10, 2009) n";
+
+fn search(shape: &str) -> String {
+    let words = Vec::from_iter((0..100).map(|n| format!("body+ILIKE+'%25word_{n}_%25'")));
+    format!("/v1/shapes/{shape}?where={}", words.join("+OR+"))
+}
+
+/// Makes a history that takes the search some seconds to pass, once its subscription has ended. Only the last row matches.
+async fn write_history(world: &World) {
+    let has_ended = async || {
+        ensure!(world.engine.metric("sharedview_subscriptions").await? == 0.0);
+        Ok(())
+    };
+    eventually("the subscription's end", PATIENCE, has_ended).await.unwrap();
+    for _ in 0..10 {
+        world.sql("UPDATE docs SET body = repeat(md5(body), 8)").await;
+    }
+    world.sql("INSERT INTO docs VALUES (0, 'word 1 ')").await;
+}
+
+/// Its answer may come too late for the token that asked.
+#[tokio::test]
+async fn the_reading_of_a_lapse_is_not_done_again() {
+    let flags = ["--jwt-secret", KEY, "--linger", "1s"];
+    let (world, _file) = world_with(SHAPES, &format!("{DOCS}; {SEARCHED}"), &flags).await;
+    let (path, member) =
+        (search("docs"), |lifetime| bearer(&world, &token(get_current_timestamp(), lifetime)));
+    member(3600).get(&format!("{path}&offset=-1")).await;
+    let first = member(LIFETIME).get(&format!("{path}&offset=-1")).await;
+    let issued = get_current_timestamp();
+    write_history(&world).await;
+    complain_after_expiry(&world, issued).await;
+    let pages_to_answer = async || {
+        let pages = async || world.engine.metric("sharedview_catch_up_pages_total").await.unwrap();
+        let before = pages().await;
+        assert_eq!(member(3600).get(&format!("{path}&{}", first.place())).await.status, 200);
+        pages().await - before
+    };
+    let (once, again) = (pages_to_answer().await, pages_to_answer().await);
+    assert!(again * 2.0 < once, "it read {once} pages, and then {again}");
+}
+
+#[tokio::test]
+async fn a_catch_up_by_post_keeps_its_progress_from_token_to_token() {
+    let flags = ["--jwt-secret", KEY, "--linger", "1s"];
+    let (world, _file) = world_with(SHAPES, &format!("{DOCS}; {SEARCHED}"), &flags).await;
+    let path = search("own");
+    let first = bearer(&world, &token(get_current_timestamp(), 3600)).get(&format!("{path}&offset=-1")).await;
+    write_history(&world).await;
+    let shapes = json!([{ "id": 0, "url": path, "handle": first.header("electric-handle") }]);
+    let mut cursor = first.synced_through().unwrap();
+    let resume = async {
+        loop {
+            let token = token(get_current_timestamp(), 2);
+            let open =
+                json!({ "type": "open", "token": token, "cursor": cursor.to_string(), "shapes": shapes });
+            let mut channel = Channel::open(&world.client, Transport::Post, &[open]).await;
+            while channel.ended.is_empty() {
+                let Some(checkpoint) = channel.step().await else { continue };
+                cursor = checkpoint.position;
+                if !checkpoint.changes.is_empty() {
+                    return checkpoint.rows();
+                }
+            }
+            assert_eq!(channel.ended[&0]["status"], 401);
+        }
+    };
+    assert_eq!(timeout(PATIENCE, resume).await.expect("it never caught up"), [(0, vec![0])]);
+}
+
+async fn proxied_world() -> (World, tempfile::NamedTempFile, String) {
+    let (world, file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--ticket-lifetime", "5s"]).await;
+    (world, file, format!("table=docs&where=org='acme'&secret={SECRET}"))
+}
+
+#[tokio::test]
+async fn a_ticket_vouches_only_for_its_lifetime() {
+    let (world, _file, unnamed) = proxied_world().await;
+    let named = format!("{unnamed}&ticket_for=carol");
+    let quiet = named.replace("org=", "id=3+AND+org=");
+    let [first, first_quiet] =
+        [world.shape(&format!("{named}&offset=-1")).await, world.shape(&format!("{quiet}&offset=-1")).await];
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    for query in [&named, &unnamed] {
+        let refused = world.shape(&format!("{query}&{}", first.place())).await;
+        assert_eq!(refused.header("sharedview-refetch-reason"), "access_lapsed");
+    }
+    assert_eq!(world.shape(&format!("{quiet}&{}", first_quiet.place())).await.status, 200);
+
+    let mut shape = entry(0, "", &first);
+    shape["url"].take();
+    shape["token"] = world.shape(&format!("{named}&offset=now")).await.header("sharedview-ticket").into();
+    let open = json!({ "type": "open", "shapes": [shape] });
+    let ended = Channel::open(&world.client, Transport::WebSocket, &[open]).await.end_of(0).await;
+    assert_eq!(ended["headers"]["sharedview-refetch-reason"], "access_lapsed");
+}
+
+/// A proxy's refusals never reach the engine. Without tickets nothing says how long its consent lasts.
 #[tokio::test]
 #[should_panic(expected = "a proxy's client was sent what came and went while the proxy refused it")]
-async fn known_issue_a_proxys_client_resumes_across_a_lapse() {
-    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--ticket-lifetime", "5s"]).await;
-    let query = format!("table=docs&where=org='acme'&secret={SECRET}&ticket_for=carol");
+async fn known_issue_a_proxys_client_without_tickets_resumes_across_a_lapse() {
+    let (world, _file, query) = proxied_world().await;
     let first = world.shape(&format!("{query}&offset=-1")).await;
     complain_after_expiry(&world, get_current_timestamp()).await;
     assert!(

@@ -160,20 +160,27 @@ async fn a_transaction_that_is_being_read_outlasts_its_token_and_brings_no_later
     }
 }
 
-/// Its token cannot be renewed, and the next request begins the transaction again.
+/// Its token cannot be renewed, and the next request would begin the transaction again.
 #[tokio::test]
-#[should_panic(expected = "the transaction was cut off with its token")]
-async fn known_issue_on_a_channel_by_post_no_transaction_outlasts_its_token() {
+async fn on_a_channel_by_post_a_transaction_outlasts_its_token_and_brings_no_later_one() {
     let world = world(&[]).await;
     let first = user(&world, json!({})).get("/v1/shapes/all?offset=now").await;
     world.sql("UPDATE tasks SET title = repeat(title, 4)").await;
+    let changes = format!("/v1/shapes/all?{}&live=true", first.place());
+    assert_eq!(user(&world, json!({})).get(&changes).await.status, 200);
     let token = signed(KEY.as_bytes(), json!({ "exp": get_current_timestamp() + 4 }));
     let open = json!({ "type": "open", "token": token, "shapes": [entry(0, "/v1/shapes/all", &first)] });
     let response = world.client.open("POST", "/v1/channel", &open.to_string()).await;
     tokio::time::sleep(Duration::from_secs(5)).await;
+    world.sql("UPDATE tasks SET title = 'too late' WHERE id = 1").await;
     let body = timeout(PATIENCE, response.into_body().collect()).await.unwrap().unwrap().to_bytes();
-    let updates = String::from_utf8_lossy(&body).matches(r#""update""#).count();
-    assert!(updates == 40_000, "the transaction was cut off with its token");
+    let text = String::from_utf8_lossy(&body);
+    assert!(text.matches(r#""update""#).count() == 40_000, "the transaction was cut off with its token");
+    let end = &text[text.rfind(r#""update""#).unwrap()..];
+    assert!(
+        end.contains(r#""joined""#) && end.contains(r#""status":401"#) && !text.contains("too late"),
+        "{end}"
+    );
 }
 
 #[tokio::test]
