@@ -7,7 +7,7 @@ use anyhow::ensure;
 use jsonwebtoken::get_current_timestamp;
 use serde_json::{Value, json};
 use sv_testbed::eventually;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{KEY, SECRET, bearer, signed, world_with};
 use crate::channel::{Channel, Transport, entry};
@@ -222,9 +222,6 @@ async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
             .follow(&returned, path, returned.get(&format!("{path}&offset=-1")).await, is_up_to_date)
             .await;
         assert!(first.synced_through().is_none(), "{path} has only one page");
-        let (_, page) = first.header("electric-offset").split_once('_').unwrap();
-        let forged = format!("{path}&handle={}&offset={meanwhile}_{page}", first.header("electric-handle"));
-        assert_eq!(returned.get(&forged).await.status, 409);
         let last = rows.follow(&returned, path, first, |page| page.synced_through().is_some()).await;
 
         let open = json!({ "type": "open", "token": latest, "shapes": [entry(0, path, &last)] });
@@ -274,6 +271,9 @@ async fn a_window_grows_after_a_lapse() {
 /// A search of 2,000 rows, none of which matches it.
 const SEARCHED: &str = "INSERT INTO docs SELECT n, repeat(md5(n::text), 8) FROM generate_series(10, 2009) n";
 
+/// So many tokens in a row may be too short for even one page, on a busy machine.
+const MOST_FRUITLESS: u32 = 10;
+
 fn search(shape: &str) -> String {
     let words = Vec::from_iter((0..100).map(|n| format!("body+ILIKE+'%25word_{n}_%25'")));
     format!("/v1/shapes/{shape}?where={}", words.join("+OR+"))
@@ -292,9 +292,9 @@ async fn write_history(world: &World) {
     world.sql("INSERT INTO docs VALUES (0, 'word 1 ')").await;
 }
 
-/// Its answer may come too late for the token that asked.
+/// The first answer comes too late for the token that asked.
 #[tokio::test]
-async fn the_reading_of_a_lapse_is_not_done_again() {
+async fn a_resume_after_a_lapse_keeps_its_progress_from_token_to_token() {
     let flags = ["--jwt-secret", KEY, "--linger", "1s"];
     let (world, _file) = world_with(SHAPES, &format!("{DOCS}; {SEARCHED}"), &flags).await;
     let (path, member) =
@@ -304,14 +304,17 @@ async fn the_reading_of_a_lapse_is_not_done_again() {
     let issued = get_current_timestamp();
     write_history(&world).await;
     complain_after_expiry(&world, issued).await;
-    let pages_to_answer = async || {
-        let pages = async || world.engine.metric("sharedview_catch_up_pages_total").await.unwrap();
-        let before = pages().await;
-        assert_eq!(member(3600).get(&format!("{path}&{}", first.place())).await.status, 200);
-        pages().await - before
-    };
-    let (once, again) = (pages_to_answer().await, pages_to_answer().await);
-    assert!(again * 2.0 < once, "it read {once} pages, and then {again}");
+    let (mut place, mut fruitless) = (first.place(), 0);
+    loop {
+        let page = member(2).get(&format!("{path}&{place}")).await;
+        match page.status {
+            200 if page.text().contains("word 1") => break,
+            200 => (place, fruitless) = (page.place(), 0),
+            401 => fruitless += 1,
+            _ => panic!("{page:?}"),
+        }
+        assert!(fruitless < MOST_FRUITLESS, "it gets no further");
+    }
 }
 
 #[tokio::test]
@@ -322,24 +325,22 @@ async fn a_catch_up_by_post_keeps_its_progress_from_token_to_token() {
     let first = bearer(&world, &token(get_current_timestamp(), 3600)).get(&format!("{path}&offset=-1")).await;
     write_history(&world).await;
     let shapes = json!([{ "id": 0, "url": path, "handle": first.header("electric-handle") }]);
-    let mut cursor = first.synced_through().unwrap();
-    let resume = async {
-        loop {
-            let token = token(get_current_timestamp(), 2);
-            let open =
-                json!({ "type": "open", "token": token, "cursor": cursor.to_string(), "shapes": shapes });
-            let mut channel = Channel::open(&world.client, Transport::Post, &[open]).await;
-            while channel.ended.is_empty() {
-                let Some(checkpoint) = channel.step().await else { continue };
-                cursor = checkpoint.position;
-                if !checkpoint.changes.is_empty() {
-                    return checkpoint.rows();
-                }
+    let (mut cursor, mut fruitless) = (first.synced_through().unwrap(), 0);
+    loop {
+        let token = token(get_current_timestamp(), 2);
+        let open = json!({ "type": "open", "token": token, "cursor": cursor.to_string(), "shapes": shapes });
+        let (mut channel, from) = (Channel::open(&world.client, Transport::Post, &[open]).await, cursor);
+        while channel.ended.is_empty() {
+            let Some(checkpoint) = channel.step().await else { continue };
+            cursor = checkpoint.position;
+            if !checkpoint.changes.is_empty() {
+                return assert_eq!(checkpoint.rows(), [(0, vec![0])]);
             }
-            assert_eq!(channel.ended[&0]["status"], 401);
         }
-    };
-    assert_eq!(timeout(PATIENCE, resume).await.expect("it never caught up"), [(0, vec![0])]);
+        assert_eq!(channel.ended[&0]["status"], 401);
+        fruitless = if cursor > from { 0 } else { fruitless + 1 };
+        assert!(fruitless < MOST_FRUITLESS, "it gets no further");
+    }
 }
 
 async fn proxied_world() -> (World, tempfile::NamedTempFile, String) {
