@@ -18,13 +18,13 @@ What matters is when a change was committed, and not when it is downloaded. A re
 
 A slow reader keeps its request for longer than its token, within its user's limits.
 
-## What is left
+## Channels
 
-A channel by POST cannot renew its token, and its shapes still end when that expires. A WebSocket renews in place.
+A channel by POST cannot renew its token, and at first its shapes still ended when that expired. It now goes on to [a last checkpoint](long-resume-by-post-starts-again-at-each-token.md#fix).
 
 ## Tests
 
-`a_transaction_that_is_being_read_outlasts_its_token_and_brings_no_later_one`, in [`slow_readers.rs`](../../crates/sharedview/tests/protocol/attacks/slow_readers.rs), which has the POST as an expected failure. The test that cuts off idle readers is unchanged.
+`a_transaction_that_is_being_read_outlasts_its_token_and_brings_no_later_one`, in [`slow_readers.rs`](../../crates/sharedview/tests/protocol/attacks/slow_readers.rs), which has a test for the POST too. The test that cuts off idle readers is unchanged.
 
 ## Second reading
 

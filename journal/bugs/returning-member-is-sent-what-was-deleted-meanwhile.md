@@ -14,31 +14,35 @@ A handle's signature said where its stream began, and not until when its user ha
 
 If a shape or one of its included relations uses or requires any claim but `sub`, its handle now has the `exp` of the stream's latest token. Each response extends that, and so does a renewal on a channel.
 
-A token whose `iat` is over 5 s later leaves a *lapse*. The engine cannot tell a revoked user from a sleeping laptop, so it reads what the client missed before it answers. It orders a refetch if a row changed twice within the lapse, since the version in between existed only then. It also does if the offset lies within the lapse, if an aggregate changed twice, or after 50,000 changes. Any other client resumes exactly. A shape that rests only on `sub` and tables is unaffected, since the log has its revocations.
+A token whose `iat` is over 5 s later leaves a *lapse*. The engine cannot tell a revoked user from a sleeping laptop, so it reads what the client missed before it answers. It orders a refetch if a row changed twice within the lapse, since the version in between existed only then. It also does if the offset lies within the lapse, if an aggregate changed twice, or if over 50,000 rows changed. Any other client resumes exactly. A shape that rests only on `sub` and tables is unaffected, since the log has its revocations.
 
 | option | verdict |
 |---|---|
 | Refetch after every lapse | Not built. Every device that slept would download everything again. |
-| Send the net difference | Not built. It needs a catch-up that nets across pages, for windows and related rows too. |
+| Send the net difference | Built later, [for first syncs](slow-first-sync-lapses-for-ever.md). |
 | Refetch only if something would leak | Built. |
+
+### Tickets
+
+A proxy's request with `ticket_for` counts as a token that lasts for `--ticket-lifetime`, and so does its ticket on a channel. So do that stream's later requests that name no user. Their live responses end within that time, so that a stream which goes on has no lapse. Such a stream's handle changes with each request, and its client refetches after an absence in which a row changed twice.
 
 ## What failed on the way
 
-The first version signed a resumed window as if it had had no lapse. Its client could then grow it at the old offset, and read what the larger window had held meanwhile. The handle now keeps that fact, and such a window does not grow.
+The first version signed a resumed window as if it had had no lapse. Its client could then grow it at the old offset, and read what the larger window had held meanwhile. The handle now keeps [where the lapse ended](window-that-slept-past-its-token-cannot-grow.md).
 
 ## Cost
 
-Such handles are 20 characters longer, and change with each token. Those of `e2cbe868` usually cause one refetch. A resume after a lapse reads its changes twice, and needs Postgres to be up.
+Such handles are 28 characters longer, and change with each token. Those of `e2cbe868` usually cause one refetch. A resume after a lapse reads its changes twice, and needs Postgres to be up.
 
 ## What is left
 
-- A proxy's refusals never reach the engine, and its filter does not say what access rests on. Treating every absence as a lapse would take exact resumes from all of Electric's users. A proxy closes the leak by making the membership's id a part of the query, or of `ticket_for`.
+- A proxy's refusals never reach the engine, and without tickets nothing says how long its consent lasts. Treating every absence as a lapse would take exact resumes from all of Electric's users. A proxy closes the leak by asking for tickets, or by making the membership's id a part of the query. A refusal that is shorter than a ticket's lifetime is not noticed.
 - The rule compares the issuer's clock with Postgres's, with 5 s to spare. A token with no `iat` counts as just issued, and a backdated one is believed.
 
 ## Tests
 
-[`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs) has them, and the proxy's case as an expected failure.
+[`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs) has them, and the proxy with no tickets as an expected failure.
 
 ## Second reading
 
-Our client with saved rows, and Electric's by long poll, events and subsets, ended with the right rows under 4 s tokens, with and without `iat`. Each refetched once after a busy lapse, and not after a quiet one. The reading found [a needless refetch of subsets](returning-users-first-subset-refetches.md), which is fixed, and [a first sync that does not end](slow-first-sync-lapses-for-ever.md), which is open.
+Our client with saved rows, and Electric's by long poll, events and subsets, ended with the right rows under 4 s tokens, with and without `iat`. Each refetched once after a busy lapse, and not after a quiet one. The reading found [a needless refetch of subsets](returning-users-first-subset-refetches.md) and [a first sync that did not end](slow-first-sync-lapses-for-ever.md). Both are fixed.

@@ -1,6 +1,6 @@
 # A window that slept past its token cannot grow
 
-A model's review of the serve nodes at `ccd6d130` found this. Its script is [`serving/window-that-slept-past-its-token-cannot-grow`](../../tests/known-issues/serving/window-that-slept-past-its-token-cannot-grow.mjs).
+A model's review of the serve nodes at `ccd6d130` found this. Its script is `serving/window-that-slept-past-its-token-cannot-grow`.
 
 ## How it showed
 
@@ -10,4 +10,14 @@ A shape used an organization's claim. A device was away until its token had expi
 
 A handle that has [resumed across a lapse](returning-member-is-sent-what-was-deleted-meanwhile.md#what-failed-on-the-way) keeps that mark for as long as its stream lasts. `SmallerWindow::admit` refuses every such handle, though only an offset from before the lapse's end could show anything.
 
-Open.
+## Fix
+
+The handle now has the position at which its last lapse ended. A window grows from there on. It also grows at an earlier offset, if a second's reading shows that the larger window had no change in between.
+
+## Cost
+
+Such handles are 8 characters longer.
+
+## Test
+
+`a_window_grows_after_a_lapse`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs). The test that refuses growth across a lapse is unchanged.
