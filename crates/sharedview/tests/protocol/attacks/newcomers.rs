@@ -187,6 +187,34 @@ async fn an_offer_that_comes_late_costs_no_refetch() {
     }
 }
 
+/// The second late offer pushes the first offer, and with it the only seal that covers the offset, out of `expired_handle`.
+#[tokio::test]
+#[should_panic(expected = "two late offers cost a refetch: too_old")]
+async fn known_issue_two_offers_that_come_late_cost_no_refetch() {
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
+    let member = Member::new(&world, Way::Token, "owner");
+    let subset =
+        async |more: String| member.get(&format!("log=changes_only&subset__where=true&{more}")).await;
+    let answer = async |to: &Page, expired: &str, offset: &str| {
+        subset(format!("offset={offset}&handle={}&expired_handle={expired}", to.header("electric-handle")))
+            .await
+    };
+    let offer = subset("offset=now".into()).await;
+    let (confirmed, first) = (answer(&offer, "", "now").await, offer.header("electric-handle"));
+    let rows = answer(&confirmed, first, "now").await;
+    delete_the_salaries(&world, Way::Token).await;
+    let (second, third) = (subset("offset=now".into()).await, subset("offset=now".into()).await);
+    assert_eq!(answer(&second, first, "now").await.status, 409);
+    let reply = answer(&third, second.header("electric-handle"), rows.header("electric-offset")).await;
+    let stream = member.get(&format!("log=changes_only&{}", reply.place())).await;
+    assert!(
+        stream.status == 200,
+        "two late offers cost a refetch: {}",
+        stream.header("sharedview-refetch-reason")
+    );
+    assert_eq!(ids(&stream.messages()), [2]);
+}
+
 /// The node cannot hear of this delete, since it is visible long before Postgres flushes it.
 #[tokio::test]
 async fn a_stream_does_not_begin_within_its_nodes_lag() {
