@@ -51,6 +51,16 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A rolling restart failed requests behind nginx](rolling-restart-fails-requests-behind-nginx.md): `assumptions/rolling-restart-fails-requests-behind-nginx`
 - [Syncing a table stopped the subscription that fed it](syncing-a-table-stops-its-subscription.md): `assumptions/syncing-a-table-stops-its-subscription`
 - [Waiting for a position took twelve seconds](waiting-for-a-position-takes-twelve-seconds.md): `assumptions/waiting-for-a-position-takes-twelve-seconds`
+- [A guessed group was placed in byte order](guessed-group-is-placed-in-byte-order.md): `browsers/guessed-group-is-placed-in-byte-order`
+- [A lazy part of a server-rendered page went back](lazy-part-of-a-server-rendered-page-goes-back.md): `browsers/lazy-part-of-a-server-rendered-page-goes-back`
+- [A new tab fails with another tab's expired token](new-tab-fails-with-another-tabs-expired-token.md): `browsers/new-tab-fails-with-another-tabs-expired-token`
+- [A pending write took a server-rendered page back](pending-write-takes-a-server-rendered-page-back.md): `browsers/pending-write-takes-a-server-rendered-page-back`
+- [A query that a redirect denied gets the next user's rows](query-denied-by-a-redirect-gets-the-next-users-rows.md): `browsers/query-denied-by-a-redirect-gets-the-next-users-rows`
+- [A start with `user` erases the saved rows although `token` waits](start-with-user-erases-saved-rows-though-token-waits.md): `browsers/start-with-user-erases-saved-rows-though-token-waits`
+- [A tab is served by another tab's role](tab-is-served-by-another-tabs-role.md): `browsers/tab-is-served-by-another-tabs-role`
+- [A tab with an expired token shuts out the others for good](tab-with-an-expired-token-shuts-out-the-others-for-good.md): `browsers/tab-with-an-expired-token-shuts-out-the-others-for-good`
+- [An undone edit made a row vanish until it was confirmed](undone-edit-makes-a-row-vanish-until-it-is-confirmed.md): `browsers/undone-edit-makes-a-row-vanish-until-it-is-confirmed`
+- [A write is applied as another issuer's user](write-is-applied-as-another-issuers-user.md): `browsers/write-is-applied-as-another-issuers-user`
 - [A dead connection used up its user's quota](dead-connection-uses-up-the-users-quota.md): `channels/dead-connection-uses-up-the-users-quota`
 - [The former organization's rows stayed while each token differed](former-organizations-rows-stay-while-tokens-differ.md): `channels/former-organizations-rows-stay-while-tokens-differ`
 - [A large transaction never arrived over SSE](large-transaction-never-arrives-over-sse.md): `channels/large-transaction-never-arrives-over-sse`
@@ -87,6 +97,15 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [One user's aggregates froze the node](one-users-aggregates-freeze-the-node.md): `crashes/one-users-aggregates-freeze-the-node`
 - [Ordering related rows by text stopped the engine](ordering-related-rows-by-text-stops-the-engine.md): `crashes/ordering-related-rows-by-text-stops-the-engine`
 - [Orders of related rows exhausted memory](orders-of-related-rows-exhaust-memory.md): `crashes/orders-of-related-rows-exhaust-memory`
+- [A damaged record brings back a replaced file](damaged-record-brings-back-a-replaced-file.md): `deploys/damaged-record-brings-back-a-replaced-file`
+- [An earlier change cancels a start that waits](earlier-change-cancels-a-waiting-start.md): `deploys/earlier-change-cancels-a-waiting-start`
+- [A locked table holds up the tightening of another shape](locked-table-holds-up-a-tightening.md): `deploys/locked-table-holds-up-a-tightening`
+- [A new container with a bad file says that it is ready](new-container-with-a-bad-file-says-that-it-is-ready.md): `deploys/new-container-with-a-bad-file-says-that-it-is-ready`
+- [A file that was replaced after the start comes into force](replaced-file-of-the-start-comes-into-force.md): `deploys/replaced-file-of-the-start-comes-into-force`
+- [After a canary, a restart with a new file leaves the other nodes loose](restart-after-a-canary-leaves-the-others-loose.md): `deploys/restart-after-a-canary-leaves-the-others-loose`
+- [After a move, a restart with a new file leaves the other nodes loose](restart-after-a-move-leaves-the-others-loose.md): `deploys/restart-after-a-move-leaves-the-others-loose`
+- [A rollback loses to the change before it](rollback-loses-to-the-change-before-it.md): `deploys/rollback-loses-to-the-change-before-it`
+- [An upgraded node brings its shapes along](upgraded-node-brings-its-shapes-along.md): `deploys/upgraded-node-brings-its-shapes-along`
 - [Open queries stayed dead after a deploy](open-queries-stay-dead-after-a-deploy.md): `devices/brief-404-ends-a-proxied-query-for-good`
 - [A damaged store stopped all writes for good](damaged-store-stops-all-writes-for-good.md): `devices/damaged-store-stops-all-writes-for-good`
 - [An on-demand list froze at an offline write](on-demand-list-freezes-at-an-offline-write.md): `devices/on-demand-list-freezes-at-an-offline-write`
@@ -169,6 +188,10 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A node with a new database password gave a false reason](new-database-password-locks-a-node-out.md): `restores/new-database-password-locks-a-node-out`
 - [A restored server that took a listed name was never seen](restored-server-behind-a-listed-name-is-never-seen.md): `restores/restored-server-behind-a-listed-name-is-never-seen`
 - [Saved rows stayed hidden after a restore](saved-rows-stay-hidden-after-a-restore.md): `restores/saved-rows-stay-hidden-after-a-restore`
+- [A lock is taken for a lapse of access](lock-is-taken-for-a-lapse-of-access.md): `serving/lock-is-taken-for-a-lapse-of-access`
+- [A long resume after a lapse never ends](long-resume-after-a-lapse-never-ends.md): `serving/long-resume-after-a-lapse-never-ends`
+- [A long resume by POST starts again at each token](long-resume-by-post-starts-again-at-each-token.md): `serving/long-resume-by-post-starts-again-at-each-token`
+- [A window that slept past its token cannot grow](window-that-slept-past-its-token-cannot-grow.md): `serving/window-that-slept-past-its-token-cannot-grow`
 - [Dropped tables left roles and functions](dropped-tables-leave-roles-and-functions.md): `stress/dropped-tables-leave-roles-and-functions`
 - [A slow leader stayed if a commit took 3 s to reach it](slow-leader-stays-if-a-commit-takes-three-seconds.md): `stress/slow-leader-stays-if-a-commit-takes-three-seconds`
 - [A slow leader stayed if writes came in bursts](slow-leader-stays-if-writes-come-in-bursts.md): `stress/slow-leader-stays-if-writes-come-in-bursts`
