@@ -54,6 +54,8 @@ A rollback to a lower revision keeps serving the higher. A node cannot tell it f
 
 A physical copy of a database has the original's identity. So a deployment that begins on such a copy with no log, or is refreshed by one a second time, takes the original's shapes. A standby does not own its directory and saves no date, so its own restart counts as a new deploy.
 
+After a promotion, a change that was signalled just before can wait about 10 s, since its node first waits for the old primary's position. The node warns meanwhile. This has no test.
+
 ## Tests that changed
 
 Two tests in `shape_changes.rs` expected a node that starts with a replaced file to serve the newer shapes. They now require a 503 for exactly the shapes that differ, and the reason in the health check.

@@ -30,16 +30,6 @@ const show = (rows) =>
     .sort()
     .join(' ') || 'no rows';
 export const held = (client) => show([...client.rows.values()].map((row) => row.value));
-export const truth = async (db, q) =>
-  show(
-    (
-      await db.query(
-        `SELECT ${q.columns ?? '*'} FROM ${q.table} WHERE ${q.where ?? 'true'}${q.order_by ? ` ORDER BY ${q.order_by} LIMIT ${q.limit}` : ''}`,
-      )
-    ).rows,
-  );
-export const agrees = (db, client, ms = 10000) =>
-  until(async () => client.live && held(client) === (await truth(db, client.query)), ms);
 export const refetches = (client) =>
   client.log.filter((entry) => entry.kind === 'refetch').map((entry) => entry.reason);
 // The error of a statement, or null.

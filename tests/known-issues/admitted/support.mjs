@@ -1,13 +1,11 @@
-// What the scripts in this folder share.
-import fs from 'node:fs';
 import http from 'node:http';
 import path from 'node:path';
 import { createRequire } from 'node:module';
 import { pathToFileURL } from 'node:url';
 import pg from 'pg';
 import WebSocket from 'ws';
-import { BIN, Postgres, Proc, dir, env, port, sleep, until } from '../lib.mjs';
-import { Guarded, JWT_SECRET, SECRET, broken } from '../common.mjs';
+import { Postgres, dir, env, port, sleep, until } from '../lib.mjs';
+import { Guarded, JWT_SECRET, broken } from '../common.mjs';
 export * from '../lib.mjs';
 export * from '../common.mjs';
 
@@ -16,8 +14,6 @@ export const need = async (what, f, ms = 30000) => (await until(f, ms)) || broke
 export const ids = (rows) => `[${rows.map((row) => Number(row.id)).sort((a, b) => a - b)}]`;
 export const shape = (name, where, claim = 'sub', more = '') =>
   `[shapes.${name}]\ntable = "${name}"\nwhere = "${where}"\nparams = [{ claim = "${claim}" }]\n${more}\n`;
-export const WRITERS = `CREATE TABLE writers (user_id text, writer text, PRIMARY KEY (user_id, writer),
-  number int NOT NULL DEFAULT 0, refusals jsonb NOT NULL DEFAULT '{}', written_at timestamptz NOT NULL DEFAULT now());`;
 
 // Postgres with this schema, and one process with these named shapes.
 export async function application(schema, shapes, { settings, flags, label = 'engine' } = {}) {
@@ -110,51 +106,4 @@ export async function tanstack() {
     logLevel: 'error',
   });
   return import(pathToFileURL(outfile));
-}
-
-// A node of a cluster. Each label has a data directory and a file of shapes of its own.
-export class Member extends Proc {
-  constructor(label, roles, { nats, name, database, shapes, flags = [] }) {
-    const p = port(),
-      file = path.join(dir, `${label}.toml`),
-      data = path.join(dir, label);
-    if (shapes) fs.writeFileSync(file, shapes);
-    super(label, BIN, [
-      'serve',
-      '--roles',
-      roles,
-      '--nats',
-      nats,
-      '--name',
-      name,
-      '--listen',
-      `127.0.0.1:${p}`,
-      '--peer-listen',
-      `127.0.0.1:${port()}`,
-      '--data-dir',
-      data,
-      '--threads',
-      2,
-      '--drain-notice',
-      '0s',
-      '--secret',
-      SECRET,
-      '--peer-secret',
-      'peer-secret-0123456789abcdef',
-      ...(database ? ['--database-url', database, '--copies', 1, '--replay-bytes', '64MiB'] : []),
-      ...(shapes ? ['--shapes', file, '--jwt-secret', JWT_SECRET] : []),
-      ...flags,
-    ]);
-    Object.assign(this, { port: p, file, data, url: `http://127.0.0.1:${p}` });
-  }
-  // False if it has exited, or stays out of service.
-  async serves(ms = 30000) {
-    return (await until(async () => !this.child || (await this.get('/v1/health')).status === 200, ms)) && !!this.child;
-  }
-  async ready() {
-    return (await this.serves(60000)) ? this : broken(`${this.name} is not healthy: ${this.tail(3)}`);
-  }
-  get(...args) {
-    return Guarded.prototype.get.apply(this, args);
-  }
 }

@@ -1,5 +1,4 @@
 // What the scripts of this folder share: verdicts, a crowd of subscribers, and a bystander who times its changes.
-import fs from 'node:fs';
 import http from 'node:http';
 import { sleep } from '../lib.mjs';
 
@@ -78,8 +77,6 @@ export async function syncAll(node, shapes) {
   return followers;
 }
 
-// Follows the table `pulse`, which nobody else uses, while another session writes to it ten times a second.
-export const PULSE = 'CREATE TABLE pulse (id int PRIMARY KEY, n int); INSERT INTO pulse VALUES (1, 0);';
 export async function bystander(node, db) {
   const follower = await new Follower(node, { table: 'pulse', where: 'id = 1' }).sync(),
     written = new Map();
@@ -115,32 +112,4 @@ export async function bystander(node, db) {
     reads = false;
     return Math.max(worst, ...[...written.values()].map((at) => Date.now() - at));
   };
-}
-
-export const peakMegabytes = (node) =>
-  Math.round(/VmHWM:\s+(\d+)/.exec(fs.readFileSync(`/proc/${node.child.pid}/status`, 'utf8'))[1] / 1024);
-
-// Commits the statement. Returns how long it took some followers to reach Postgres's answer, and a bystander's longest wait.
-export async function timeMove(node, [db, other], sql, followers) {
-  const finish = await bystander(node, other),
-    ids = (rows) =>
-      rows
-        .map((row) => row.id)
-        .sort()
-        .join();
-  await sleep(500);
-  await db.query(sql);
-  const began = Date.now();
-  for (const follower of followers) {
-    const { table, where, order_by, limit } = follower.shape;
-    const wanted = ids(
-      (await db.query(`SELECT id FROM ${table} WHERE ${where} ${limit ? `ORDER BY ${order_by} LIMIT ${limit}` : ''}`))
-        .rows,
-    );
-    while (ids([...follower.rows.values()]) !== wanted && Date.now() - began < 90000)
-      await follower.step(true).catch(() => sleep(200));
-  }
-  const moved = Date.now() - began;
-  await sleep(1500);
-  return { moved, waited: await finish(), peak: node.child ? peakMegabytes(node) : Infinity };
 }
