@@ -33,3 +33,7 @@ Users who are each added to a different large project repeat no rows, so the log
 ## Test
 
 In the engine's `mass_moves.rs`: `moves_that_repeat_a_large_project_leave_little_for_the_log_to_wait_for` and `a_large_project_is_not_routed_in_one_step_for_each_of_many_commits`.
+
+## Second reading
+
+A second model read the change, and found no fault in it.

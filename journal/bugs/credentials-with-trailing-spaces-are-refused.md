@@ -21,3 +21,7 @@ Each line is trimmed first.
 ## Cost
 
 None.
+
+## Second reading
+
+A second model read the change, and found no fault in it.

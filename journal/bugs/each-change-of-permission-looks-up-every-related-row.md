@@ -35,3 +35,7 @@ Under `NOT IN`, the rows whose left side is NULL are tested at every change to t
 
 In the engine's `related_work.rs`: `a_change_of_permission_looks_up_only_the_groups_that_asked_about_it` and `a_change_of_permission_tests_only_the_rows_of_a_large_group_that_asked_about_it`.
 With 5,000 rows, a change took 80,000 to 100,000 units of work. It now takes under 600. Two more tests there cover negation, and a write that leaves a permission as it was.
+
+## Second reading
+
+A second model found no missed change. On a real node, it compared eight clients with Postgres at each checkpoint of about 24,000 random commits, through pauses, cut connections and restarts. The queries had nested and negated subqueries, `now()`, limits and nested relations. Both later tests fail if every flip looks all rows up, and the second also if answers are not compared.

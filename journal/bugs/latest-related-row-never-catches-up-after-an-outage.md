@@ -23,3 +23,7 @@ That of the other fix.
 ## Test
 
 `a_client_that_is_behind_does_not_step_over_the_rows_of_its_future` in the engine's `related_work.rs`. Catching up over 2,000 messages took 16 million units of work, and now takes under 1.7 million. In the script the clients are now current 4.8 s after the restart, against 1.5 s with the other order.
+
+## Second reading
+
+The first rows held in [random runs against Postgres](each-change-of-permission-looks-up-every-related-row.md#second-reading). Collations other than `C`, and keys such as 1.0 and 1.00, were only read.

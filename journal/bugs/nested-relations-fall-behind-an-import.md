@@ -23,3 +23,7 @@ A follower still takes about 128 transactions for each round trip and level. A w
 ## Test
 
 `an_import_under_nested_relations_takes_few_reads` in the engine's `related_work.rs`. An import of 1,000 issues took 2,937 reads, and now takes under 333, as does a resume across it. In the script the last commit is now 12 ms late.
+
+## Second reading
+
+A second model found no fault. The test's resume takes 2,844 reads, and fails, if a catch-up makes no trial.

@@ -21,3 +21,7 @@ Only long polls wait for more than a second. Of a long poll's 409 or 503, nginx 
 ## Cost
 
 A crowd's catch-up takes up to 1.5 s. Equal pages that take over a second to read are no longer collapsed by nginx. The first long poll that gets a 409 is made twice, and so is counted twice. Operators must copy the new configuration.
+
+## Second reading
+
+A second model read the configuration against each `cache-control` that a node sends, and found no private answer that it keeps.

@@ -21,3 +21,7 @@ That charge applies only if the source or a store has refused one of the subscri
 ## Cost
 
 None.
+
+## Second reading
+
+A second model read the change, and found no fault in it.

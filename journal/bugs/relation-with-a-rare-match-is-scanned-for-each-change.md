@@ -26,3 +26,7 @@ The keys share a bound with [the index of dependent rows](each-change-of-permiss
 
 In the engine's `related_work.rs`: `a_group_with_a_rare_match_is_not_scanned_for_a_row_that_does_not_match` and `a_group_with_a_rare_match_is_not_scanned_for_a_row_that_matches_for_a_while`.
 With 5,000 rows, a change took 30,000 to 60,000 units of work. It now takes under 600.
+
+## Second reading
+
+The first rows held in [random runs against Postgres](each-change-of-permission-looks-up-every-related-row.md#second-reading). Collations other than `C`, and keys such as 1.0 and 1.00, were only read.

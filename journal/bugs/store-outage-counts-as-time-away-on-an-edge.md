@@ -21,3 +21,7 @@ Each update to an edge says whether a read has failed since the last. Nodes of t
 ## Cost
 
 None.
+
+## Second reading
+
+A second model read the change, and found no fault in it.

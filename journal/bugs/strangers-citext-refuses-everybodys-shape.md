@@ -25,3 +25,7 @@ None.
 ## What is left
 
 A user whose own value has such a letter still gets a 400, as does a comparison with another column or a subquery (K65).
+
+## Second reading
+
+A second model read the change, and found no fault in it.

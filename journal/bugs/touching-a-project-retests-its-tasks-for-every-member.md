@@ -24,3 +24,7 @@ They also stop at about a thousand readers if those have groups of their own, an
 ## Test
 
 In the engine's `touches.rs`: `a_touch_of_a_project_reads_none_of_its_tasks`, and for the other side `a_write_that_is_a_touch_for_all_but_one_reader_moves_the_rows_for_that_one`.
+
+## Second reading
+
+The fix held in [random runs against Postgres](each-change-of-permission-looks-up-every-related-row.md#second-reading), in which one transaction could change both a project and its team. The second test fails if one reader's constants stand for all.

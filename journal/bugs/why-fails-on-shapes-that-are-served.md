@@ -25,3 +25,7 @@ None.
 ## What is left
 
 A row's place in a window still needs Postgres to test every row. If that fails, `why` explains the filter, and says that it cannot find the place. A guard inside a subquery or a `CASE` is Postgres's, as is any guard in `--against-rls`, which then reports a difference.
+
+## Second reading
+
+A second model read the change, and found no fault in it.
