@@ -21,3 +21,7 @@ A transaction that began before the client was made still holds up its load, whi
 ## Test
 
 In `clients/typescript/test/pglite.test.ts`: "a load is not held up by a transaction that the app begins after it".
+
+## Second reading
+
+The test under faults still raced a clock. Its own transaction lasts until the cluster has answered, and after 10 s the store rightly tells `onError` that PGlite has not answered, and later saves all. The test now accepts that report only while its transaction has been open for as long as the report says. It also judges the states that `replace` saves, which it had skipped. It passed with each of its three transactions held for 11 s, and for 33 s.

@@ -98,6 +98,14 @@ async function followInPGlite() {
   let statementsLeft = Infinity
   let names = new Map<string, string>()
   const hasHeld = new Set<string>()
+  let busySince: number | undefined
+
+  /** The store says so when it has waited long for the app's transaction, which lasts as long as the cluster makes it. */
+  function onError(error: unknown) {
+    const waited = Number(/^Error: (?:Error: )?PGlite has not answered for (\d+) s$/.exec(`${error}`)?.[1])
+    const isTrue = busySince !== undefined && Math.round((performance.now() - busySince) / 100) >= waited * 10
+    if (!isTrue) link.errors.push(error)
+  }
 
   async function look() {
     const saved = await pgliteStore(db).load()
@@ -120,8 +128,9 @@ async function followInPGlite() {
         counts.writes++
         await look()
       },
+      replace: (next) => store.replace!(next).then(look),
     }
-    client = link.connect({ store: watched })
+    client = link.connect({ store: watched, onError })
     client.onDelta(() => counts.deltas++)
     names = new Map(["boards", "cards"].map((name) => [client.query(name).key, name]))
   }
@@ -133,7 +142,11 @@ async function followInPGlite() {
     counts,
     close: () => client.close().finally(() => db.close()),
     /** Returns the function that ends the app's transaction. */
-    keepBusy: () => new Promise<() => void>((begun) => void db.transaction(() => new Promise<void>(begun))),
+    keepBusy: () =>
+      new Promise<() => void>((begun) => {
+        busySince = performance.now()
+        void db.transaction(() => new Promise<void>(begun)).then(() => (busySince = undefined))
+      }),
     /** Nothing is written after so many more statements, as if the page had closed then. */
     async reopen(statements: number, meanwhile: () => unknown) {
       await client.saved()
