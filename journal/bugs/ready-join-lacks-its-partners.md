@@ -23,3 +23,9 @@ A list's wait could also hide a revocation for any time. If it keeps changes bac
 ## Test
 
 In `clients/typescript/test/live/collections.ts`: "nothing is ready and empty, or lacks its partners, between two users", "the next page of a list is joined only once its partners have loaded", the two on joins of a separate list and "a list whose next page outlasts the patience hides no revocation".
+
+## Second reading
+
+The lost wake-up of the first version now has a test, which fails with that version's rule: "a join of a separate list goes on when that has waited and found nothing new". The list's new timer [outlived its client](waiting-list-keeps-node-alive.md).
+
+The same file twice passed 80 s late. The fault was in "a join publishes although each answer brings another key", whose `fetch` went on waiting for a key after the test had closed its client, until the 90 s of `until` ran out. Slowing that `fetch` by 150 ms made the file take 101 s. It now ends with the test, and adds no board after that.

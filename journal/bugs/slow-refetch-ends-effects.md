@@ -23,3 +23,7 @@ A refusal still ends effects, and a sign-out is one. An effect hears its rows le
 ## Test
 
 In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effect…" and "an effect follows the user". "An effect goes on after a sign-out" is expected to fail.
+
+## Second reading
+
+Effects on one collection went on through refetches and changes of user, in 36 random histories under `@tanstack/react-db` 0.5.11. [Those that join](effect-that-joins-misses-exits.md) were wrong, for older reasons.

@@ -35,3 +35,7 @@ One run of `narrowing.test.ts` failed meanwhile, by a mistake of its own. It clo
 ## Tests
 
 In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effect, and nothing is ready and empty" and the test after it. The tests that expected `error` during a delay now expect `loading`, and they look at each state as a listener does, as well as a microtask later. The test under faults is unchanged.
+
+## Second reading
+
+In 36 random histories of commits, refetches, held pages and changes of user, `useLiveQuery`, `useLiveInfiniteQuery` and `useLiveSuspenseQuery` of `@tanstack/react-db` 0.5.11 rendered no ready state that Postgres never had. Once it has rendered, the last of these does not suspend again, so it gives no rows while its collection is loading.

@@ -94,7 +94,9 @@ class Publisher implements Supervisor {
       source.on("status:change", ({ status }) => {
         if (status === "cleaned-up" || originsOf(source).length === 0) return
         if (status === "loading") this.#leaveReady()
-        if (status !== "error") this.schedule()
+        // A live query that has failed and lost its rows does not run again, and its timer would keep Node.js alive.
+        if (status === "error") this.#endTimer()
+        else this.schedule()
       }),
     )
   }

@@ -128,9 +128,9 @@ export function testCollections(version: string): void {
     }
   }
 
-  const addBoard = (id: number) =>
-    source.query(`INSERT INTO boards VALUES (${id}, 4); INSERT INTO cards VALUES (${id}, ${id})`)
-  const removeBoards = () => source.query("DELETE FROM boards WHERE owner = 4; DELETE FROM cards WHERE id >= 5000")
+  const addBoard = (id: number, owner = 4) =>
+    source.query(`INSERT INTO boards VALUES (${id}, ${owner}); INSERT INTO cards VALUES (${id}, ${id})`)
+  const removeBoards = () => source.query("DELETE FROM boards WHERE id >= 5000; DELETE FROM cards WHERE id >= 5000")
 
   /** A node that is behind may still have the card 5000 of an earlier test. */
   async function catchUp(cards: { get(id: number): Item | undefined }) {
@@ -275,15 +275,21 @@ export function testCollections(version: string): void {
     })
 
     test("a join publishes although each answer brings another key", async (t) => {
-      t.after(removeBoards)
-      let count = 0
+      let [count, hasEnded] = [0, false]
+      const additions: Promise<unknown>[] = []
+      // A request that outlasts the test must leave no board behind, and must not go on waiting.
+      t.after(() => {
+        hasEnded = true
+        return Promise.all(additions).then(removeBoards)
+      })
       const { boards, join } = app(t, "4", INDEXED, {
         transport: "sse",
         async fetch(url, init) {
-          if (url.includes("ANY") && url.includes("offset=-1")) {
+          if (!hasEnded && url.includes("ANY") && url.includes("offset=-1")) {
             const id = 5000 + ++count
-            await addBoard(id)
-            await until("the next key is known", () => joined.size > 0 || boards.has(id))
+            additions.push(addBoard(id))
+            await additions.at(-1)
+            await until("the next key is known", () => hasEnded || joined.size > 0 || boards.has(id))
           }
           return fetch(url, init)
         },
@@ -308,10 +314,11 @@ export function testCollections(version: string): void {
       await shows(joined, "ready 5000,5001")
     })
 
+    // These two have users of their own. A list that lost an earlier test's row might load all, and need no next page.
     test("a list whose next page outlasts the patience hides no revocation", async (t) => {
       t.after(removeBoards)
-      await Promise.all([addBoard(5000), addBoard(5001)])
-      const { link, cards, list } = app(t, "4", { ...INDEXED, patience: 50 }, { transport: "sse" })
+      await Promise.all([addBoard(5000, 6), addBoard(5001, 6)])
+      const { link, cards, list } = app(t, "6", { ...INDEXED, patience: 50 }, { transport: "sse" })
       const top = list(1)
       await top.preload()
       await catchUp(cards)
@@ -325,8 +332,31 @@ export function testCollections(version: string): void {
       await Promise.all([grown, shows(top, "ready 5001")])
     })
 
-    async function joinOfList(t: TestContext, user: string) {
-      const { link, boards, cards, signIn } = app(t, user, INDEXED, { transport: "sse" })
+    test("a list that keeps changes back leaves no timer when its client closes", async (t) => {
+      t.after(removeBoards)
+      await Promise.all([addBoard(5000, 7), addBoard(5001, 7)])
+      const patience = 1_234_567
+      const { client, link, cards, list } = app(t, "7", { ...INDEXED, patience }, { transport: "sse" })
+      const top = list(1)
+      await top.preload()
+      await catchUp(cards)
+      await shows(top, "ready 5000")
+      const [set, clear] = [t.mock.method(globalThis, "setTimeout"), t.mock.method(globalThis, "clearTimeout")]
+      t.after(link.hold())
+      Promise.resolve(top.utils.setWindow({ offset: 0, limit: 4 })).catch(() => {})
+      await source.query("DELETE FROM boards WHERE id = 5000")
+      await until("it has come", () => !cards.has(5000))
+      await client.close()
+      await shows(top, "error ")
+      const timers = set.mock.calls.filter((call) => call.arguments[1] === patience).map(({ result }) => result)
+      const left = timers.filter((timer) => !clear.mock.calls.some((call) => call.arguments[0] === timer))
+      for (const timer of left) clearTimeout(timer)
+      assert(timers.length > 0, "it kept nothing back")
+      assert.equal(left.length, 0, "a timer keeps the process alive")
+    })
+
+    async function joinOfList(t: TestContext, user: string, options?: Partial<ClientOptions>) {
+      const { link, boards, cards, signIn } = app(t, user, INDEXED, { transport: "sse", ...options })
       const top = db.createLiveQueryCollection((q) =>
         q
           .from({ board: boards })
@@ -392,6 +422,27 @@ export function testCollections(version: string): void {
       release()
       await Promise.all([grown, shows(again, "ready 5001")])
       for (const seen of states) assert.deepEqual([...seen], ["ready 5000", "ready 5001"])
+    })
+
+    test("a join of a separate list goes on when that has waited and found nothing new", async (t) => {
+      t.after(removeBoards)
+      // With no card, the answer to the join changes no collection, so the list does not run while it waits.
+      await source.query("INSERT INTO boards VALUES (5001, 4)").then(() => addBoard(5000))
+      let waiting: (() => void)[] | undefined
+      const { boards, cards, joined } = await joinOfList(t, "4", {
+        async fetch(url, init) {
+          if (waiting && /boards.*offset=-1/.test(url)) await new Promise<void>((go) => waiting!.push(go))
+          return fetch(url, init)
+        },
+      })
+      await catchUp(cards)
+      await shows(joined, "ready 5000")
+      waiting = []
+      await source.query("DELETE FROM boards WHERE id = 5000")
+      await until("only the list waits", () => waiting!.length > 0 && boards.has(5001) && !cards.isLoadingSubset)
+      for (const go of waiting) go()
+      waiting = undefined
+      await shows(joined, "ready board 5001")
     })
 
     test("the next page of a list is joined only once its partners have loaded", async (t) => {
@@ -504,6 +555,38 @@ export function testCollections(version: string): void {
     knownIssue("an effect goes on after a sign-out", /the effect has ended/, async (t) => {
       assert.deepEqual(await effectThrough(t, [undefined, "2"]), [4], "the effect has ended")
     })
+
+    /** What an effect on a join hears, when one commit adds a board with its card and the next deletes both. */
+    async function effectOnJoin(t: TestContext, syncMode: Config["syncMode"], isDirect: boolean) {
+      t.after(removeBoards)
+      await addBoard(5000)
+      const { boards, cards } = app(t, "4", { ...INDEXED, syncMode })
+      const query = new db.Query()
+        .from({ board: boards })
+        .leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.board))
+        .select(({ board, card }) => ({ id: card.id, board: board.id }))
+      const [joined, heard] = [db.createLiveQueryCollection(() => query), [] as string[]]
+      await Promise.all([joined.preload(), catchUp(cards)])
+      await shows(joined, "ready 5000")
+      const effect = db.createEffect<Partial<Item>>({
+        query: (q) => (isDirect ? query : q.from({ joined })),
+        onBatch: (events) => void heard.push(...events.map(({ type, value }) => `${type} ${value.id}`)),
+      })
+      await addBoard(5001)
+      await shows(joined, "ready 5000,5001")
+      await source.query("DELETE FROM boards WHERE id = 5001; DELETE FROM cards WHERE id = 5001")
+      await shows(joined, "ready 5000")
+      await effect.dispose()
+      assert.deepEqual(heard, ["enter 5000", "enter 5001", "exit 5001"], `it has heard ${heard}`)
+    }
+
+    for (const syncMode of ["eager", "on-demand"] as const) {
+      test(`an effect on the live query of a join hears whole commits, when ${syncMode}`, (t) =>
+        effectOnJoin(t, syncMode, false))
+      knownIssue(`an effect that joins hears whole commits, when ${syncMode}`, /has heard.* undefined/, (t) =>
+        effectOnJoin(t, syncMode, true),
+      )
+    }
 
     test("a join has more keys than a URL can", async (t) => {
       const joined = app(t, "3").join(true)
