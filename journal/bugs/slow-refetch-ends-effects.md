@@ -26,4 +26,4 @@ In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effe
 
 ## Second reading
 
-Effects on one collection went on through refetches and changes of user, in 36 random histories under `@tanstack/react-db` 0.5.11. [Those that join](effect-that-joins-misses-exits.md) were wrong, for older reasons.
+Effects on one collection went on through refetches and changes of user, in 57 random histories under `@tanstack/react-db` 0.5.11. Once, on demand, an effect heard its first rows in two batches. [Those that join](effect-that-joins-misses-exits.md) were wrong, for older reasons.

@@ -38,4 +38,4 @@ In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effe
 
 ## Second reading
 
-In 36 random histories of commits, refetches, held pages and changes of user, `useLiveQuery`, `useLiveInfiniteQuery` and `useLiveSuspenseQuery` of `@tanstack/react-db` 0.5.11 rendered no ready state that Postgres never had. Once it has rendered, the last of these does not suspend again, so it gives no rows while its collection is loading.
+In 57 random histories of commits, refetches, held pages and changes of user, `useLiveQuery`, `useLiveInfiniteQuery` and `useLiveSuspenseQuery` of `@tanstack/react-db` 0.5.11 rendered no ready state that Postgres never had. Once it has rendered, the last of these does not suspend again, so it gives no rows while its collection is loading.

@@ -314,7 +314,7 @@ export function testCollections(version: string): void {
       await shows(joined, "ready 5000,5001")
     })
 
-    // These two have users of their own. A list that lost an earlier test's row might load all, and need no next page.
+    // A list that must wait has a user of its own, since one that loses an earlier test's row may load every row.
     test("a list whose next page outlasts the patience hides no revocation", async (t) => {
       t.after(removeBoards)
       await Promise.all([addBoard(5000, 6), addBoard(5001, 6)])
@@ -427,9 +427,9 @@ export function testCollections(version: string): void {
     test("a join of a separate list goes on when that has waited and found nothing new", async (t) => {
       t.after(removeBoards)
       // With no card, the answer to the join changes no collection, so the list does not run while it waits.
-      await source.query("INSERT INTO boards VALUES (5001, 4)").then(() => addBoard(5000))
+      await source.query("INSERT INTO boards VALUES (5001, 8)").then(() => addBoard(5000, 8))
       let waiting: (() => void)[] | undefined
-      const { boards, cards, joined } = await joinOfList(t, "4", {
+      const { boards, cards, joined } = await joinOfList(t, "8", {
         async fetch(url, init) {
           if (waiting && /boards.*offset=-1/.test(url)) await new Promise<void>((go) => waiting!.push(go))
           return fetch(url, init)
