@@ -25,7 +25,7 @@ A leap takes up to 16 MiB of the node's memory. A client that awaits the `txid` 
 
 ## What is left
 
-These still refetch, and so begin again if they are as slow the next time: an aggregate, a net change of over 16 MiB, and an event stream that meets the lapse as it opens.
+These still refetch, and so begin again if they are as slow the next time: an aggregate, a net change of over 16 MiB, and an event stream that meets the lapse as it opens. An aggregate was left out because its sums would be wrong if two of a row's changes in one transaction came in another order, which was not ruled out. `known_issue_a_slow_page_of_an_aggregate_counts_as_a_lapse` shows it.
 
 ## Test
 

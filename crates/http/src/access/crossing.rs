@@ -193,10 +193,12 @@ impl Reading {
     }
 }
 
-/// For each row that has changed: its last transaction, what the client has, and what it is to have.
+/// A row's last transaction, what the client has of it, and what the client is to have.
+type NetChange = (Xid, [Option<Row>; 2]);
+
 #[derive(Default)]
 struct Net {
-    rows: BTreeMap<(Relation, Key), (Xid, [Option<Row>; 2])>,
+    rows: BTreeMap<(Relation, Key), NetChange>,
     bytes: usize,
 }
 

@@ -18,6 +18,7 @@ const SHAPES: &str = "
     shapes.docs = { table = 'docs', where = 'org = $1', params = [{ claim = 'org' }] }
     shapes.all = { table = 'docs', require = { org = 'acme' } }
     shapes.own = { table = 'docs', where = 'owner = $1', params = [{ claim = 'sub' }] }
+    shapes.moved = { table = 'docs', where = 'org = $1 AND owner IN (SELECT owner FROM tasks WHERE id = 1)', params = [{ claim = 'org' }] }
     [shapes.tasks]
     table = 'tasks'
     where = 'owner = $1'
@@ -191,9 +192,15 @@ fn is_up_to_date(page: &Page) -> bool {
 async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
     let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--page-bytes", "64KiB"]).await;
     world.sql("INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(10, 200) n").await;
-    let paths =
-        ["docs?", "docs?order_by=id&limit=150", "docs?replica=full", "tasks?include=%7B%22docs%22:%7B%7D%7D"]
-            .map(|path| format!("/v1/shapes/{path}"));
+    let paths = [
+        "docs?",
+        "docs?order_by=id&limit=150",
+        "docs?replica=full",
+        "moved?",
+        "tasks?include=%7B%22docs%22:%7B%22order_by%22:%22id%22,%22limit%22:100%7D%7D",
+        "tasks?include=%7B%22docs%22:%7B%7D%7D",
+    ]
+    .map(|path| format!("/v1/shapes/{path}"));
     let member = |lifetime| bearer(&world, &token(get_current_timestamp(), lifetime));
     for path in &paths {
         member(3600).get(&format!("{path}&offset=-1")).await;
@@ -209,7 +216,9 @@ async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
         "UPDATE docs SET body = repeat('x', 1000) WHERE id = 12; DELETE FROM docs WHERE id IN (11, 15)",
         "UPDATE docs SET org = 'other' WHERE id = 13; UPDATE docs SET id = 4, body = 'moved' WHERE id = 14",
         "INSERT INTO docs VALUES (15, 'back'), (5, 'complaint')",
-        "UPDATE docs SET body = 'new' WHERE id = 5",
+        "UPDATE tasks SET owner = 7 WHERE id = 1",
+        "UPDATE docs SET body = 'new' WHERE id = 5; UPDATE docs SET owner = 7 WHERE id = 16",
+        "UPDATE tasks SET owner = 1 WHERE id = 1",
     ] {
         world.sql(change).await;
     }
@@ -235,6 +244,29 @@ async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
             let back = format!("{path}&handle={}&offset={offset}", leap.header("electric-handle"));
             assert_eq!(returned.get(&back).await.status, 409);
         }
+    }
+}
+
+/// The same holds for a net change that is too large to keep.
+#[tokio::test]
+#[should_panic(expected = "an aggregate's first sync began again because a page outlasted its token")]
+async fn known_issue_a_slow_page_of_an_aggregate_counts_as_a_lapse() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--page-bytes", "64KiB"]).await;
+    world.sql("INSERT INTO docs SELECT n, n || repeat('x', 1000) FROM generate_series(10, 200) n").await;
+    let get = async |place: &str, lifetime| {
+        let member = bearer(&world, &token(get_current_timestamp(), lifetime));
+        member.get(&format!("/v1/shapes/docs?group_by=body&select=count(*)+AS+n&{place}")).await
+    };
+    get("offset=-1", 3600).await;
+    let mut page = get("offset=-1", LIFETIME).await;
+    assert!(page.status == 200 && !is_up_to_date(&page), "{page:?}");
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    while !is_up_to_date(&page) {
+        page = get(&page.place(), 3600).await;
+        assert!(
+            page.status != 409,
+            "an aggregate's first sync began again because a page outlasted its token"
+        );
     }
 }
 
