@@ -246,23 +246,35 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 Each is fixed unless its file says otherwise. Many were caused by the first fix. Their scripts are not in the repository, which has a test in place of each.
 
 - [The advice for a truncated date was refused too](advice-for-a-truncated-date-is-refused.md)
+- [A transaction of the app's stalled a load of PGlite](app-transaction-stalls-a-load-of-pglite.md)
 - [A filter on an array of a domain missed an item that Postgres rounds](array-of-a-domain-misses-a-rounded-item.md)
 - [An async `user` showed one user's pending writes to the next](async-user-shows-writes-to-the-next-user.md)
 - [A bad file with the first revision stopped the other nodes](bad-first-revision-stops-the-other-nodes.md)
 - [A local bulk job stalled all the clients of a subscriber](bulk-job-stalls-a-subscribers-clients.md)
 - [A busy table never joined under a short `deadlock_timeout`](busy-table-never-joins-under-a-short-deadlock-timeout.md)
+- [The campaign excused too much, and had no permissions](campaign-excuses-too-much-and-has-no-permissions.md)
 - [A card that was moved during a search was in no column](card-moved-during-a-search-is-in-no-column.md)
 - [A check of the token spent a refresh token twice](check-of-the-token-spends-a-refresh-token-twice.md)
+- [A client stayed shut out of PGlite](client-stays-shut-out-of-pglite.md)
+- [A column of the demo ended at 1,000 cards](demo-column-ends-at-a-thousand-cards.md)
+- [The demo hid the failures of its API](demo-hides-failures-of-its-api.md)
+- [The demo lost an edited title](demo-loses-an-edited-title.md)
+- [Drops in the demo did nothing once a gap was used up](demo-runs-out-of-ranks.md)
+- [The demo showed no tasks after a reload while offline](demo-shows-nothing-after-an-offline-reload.md)
 - [A denied query came back with the next user's rows](denied-query-comes-back-with-the-next-users-rows.md)
 - [At an upgrade, the doctor listed admitted tables among the withheld ones](doctor-calls-admitted-tables-withheld-at-an-upgrade.md)
 - [The doctor opened a withheld table once the engine's schema was dropped](doctor-forgets-what-was-withheld-with-the-schema.md)
 - [After the publication was lost, the doctor's SQL left every synced table refused](doctor-leaves-synced-tables-out-after-a-lost-publication.md)
+- [An effect that joins hears rows that Postgres never had](effect-that-joins-misses-exits.md)
 - [An emptied store confirmed a write that was never applied](emptied-store-confirms-a-write-that-was-never-applied.md)
 - [The engine's own time zone hid the server's](engines-own-zone-hides-the-servers.md)
 - [A failover in a replicated import stopped `now()` for good](failover-in-a-replicated-import-stops-now-for-good.md)
 - [A standby that had been taken out of the URL took production's log](formerly-listed-standby-takes-over-the-log.md)
 - [Repeats of a write could fill the API's pool](frozen-api-fills-the-pool.md)
 - [The promotion of a standby with no free connection went unnoticed](full-standbys-promotion-goes-unnoticed.md)
+- [A guess ignores its named shape's own filter and order](guess-ignores-its-named-shapes-filter-and-order.md)
+- [A guess shifted a local time](guess-shifts-a-local-time.md)
+- [A handler's own COMMIT ended the write's transaction](handlers-commit-ends-the-writes-transaction.md)
 - [A handler's error was misjudged](handlers-error-is-misjudged.md)
 - [A held checkpoint confirmed the former organization's rows](held-checkpoint-confirms-the-former-organization.md)
 - [An idle serve node took the busy ones out of the load balancer](idle-node-fails-the-busy-ones.md)
@@ -273,11 +285,13 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [An imported function lost a collation that ignores case](imported-function-loses-a-collation-that-ignores-case.md)
 - [An imported policy gave every tenant's rows to a token with none](imported-policy-opens-every-tenant-to-a-token-with-none.md)
 - [An imported policy printed `json` as `jsonb`](imported-policy-prints-json-as-jsonb.md)
+- [The judges raised false alarms](judge-of-the-campaign-raises-false-alarms.md)
 - [A kill during a large import makes everybody refetch (open)](kills-during-an-import.md)
 - [Large numbers in JSON are rounded](large-numbers-in-json-are-rounded.md)
-- [A label at the end of an enum makes its groups refetch (open)](last-label-makes-groups-refetch.md)
+- [A label at the end of an enum made its groups refetch](last-label-makes-groups-refetch.md)
 - [A seventeenth pool made the cluster forget the first](many-files-in-one-cluster.md)
 - [A mark for `CLUSTER` that is taken back costs a refetch (open)](mark-for-cluster-that-is-taken-back-costs-a-refetch.md)
+- [A subscriber lost the shapes in force, or stopped at their next change](move-by-logical-replication-loses-the-shapes.md)
 - [A tab of the earlier build overtakes a new tab's writes](old-tab-overtakes-a-new-tabs-write.md)
 - [One locked table hides a revocation from PGlite](one-locked-table-hides-a-revocation-from-pglite.md)
 - [One odd text ended a count by text](one-odd-text-ends-a-count-by-text.md)
@@ -286,8 +300,10 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [An outage began an incarnation for each replicated commit](outage-begins-an-incarnation-for-each-replicated-commit.md)
 - [An application's `project_id` got a 400](own-parameter-is-taken-for-a-synonym.md)
 - [Saved rows were shown before anything said whose they were](pglite-answers-with-saved-rows-before-the-token.md)
+- [A PGlite store of `e2cbe868` was trusted once](pglite-store-of-e2cbe868-is-trusted-once.md)
 - [React showed a ready and empty list](react-shows-a-ready-and-empty-list.md)
 - [A ready join lacked its partners](ready-join-lacks-its-partners.md)
+- [A browser could not read why it must refetch](refetch-reason-is-hidden-from-browsers.md)
 - [An outbox of format 1 waited for a token with no issuer](released-outbox-is-not-delivered.md)
 - [A write of `e2cbe868` went with any token that is no JWT](released-write-goes-with-any-opaque-token.md)
 - [A renewed opaque token erased the saved rows in an outage](renewed-token-erases-saved-rows-in-an-outage.md)
@@ -298,22 +314,30 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [`SIGHUP` killed a node with no shapes](sighup-kills-a-node-with-no-shapes.md)
 - [A sign-out shut the next client out of PGlite](sign-out-shuts-the-next-client-out-of-pglite.md)
 - [A first sync of busy rows may never end if its pages outlast its tokens](slow-first-sync-lapses-for-ever.md)
+- [A slow query froze a server-rendered page](slow-query-freezes-a-server-rendered-page.md)
 - [A slow refetch ended every effect](slow-refetch-ends-effects.md)
 - [A node that was cut off undid a later tightening](slow-start-undoes-a-later-tightening.md)
 - [Queries were live while the stream from Postgres fell behind](slow-stream-from-postgres-is-called-live.md)
+- [A slow subset failed the round of restores](slow-subset-fails-the-round-of-restores.md)
 - [A staging cluster of three nodes took production's log](staging-cluster-takes-over-the-log.md)
 - [A standby brought back the file of its start](standby-brings-back-the-file-of-its-start.md)
 - [A subquery that combined a column with itself was served](subquery-that-combines-a-column-with-itself-is-served.md)
-- [A subscriber's slot waits for the whole backlog of an outage (open)](subscribers-slot-waits-for-the-whole-backlog.md)
+- [A subscriber's slot waited for the whole backlog of an outage](subscribers-slot-waits-for-the-whole-backlog.md)
 - [A tab showed the rows of another tab's organization](tabs-of-one-user-share-another-organizations-rows.md)
 - [Two tabs that could not save kept each other trying](tabs-spin-while-the-store-is-full.md)
+- [TanStack DB was ready and empty before it failed](tanstack-is-ready-and-empty-before-it-fails.md)
 - [The test of a new child raced the monitor](test-of-a-new-child-raced-the-monitor.md)
 - [A token with a time in it kept a slow query from loading](token-with-a-time-in-it-starves-a-slow-query.md)
+- [Two late offers make a signed client refetch](two-late-offers-make-a-signed-client-refetch.md)
 - [A standby kept leaving the only NATS server that was up](two-nats-servers-lost.md)
+- [A write that a failover undid was overtaken in another organization](undone-write-is-overtaken-in-another-organization.md)
 - [The upgrade of a busy subscriber's cluster made everybody refetch](upgrade-of-a-subscriber-ends-the-epoch.md)
 - [A file in force with a capital M stopped an upgrade](upgrade-with-months-in-force-serves-no-shape.md)
+- [A waiting list kept Node.js alive after its client had closed](waiting-list-keeps-node-alive.md)
 - [A write that was made during a switch took the new organization](write-during-a-switch-takes-the-new-organization.md)
+- [A write hid another organization's saved rows](write-hides-another-organizations-saved-rows.md)
 - [A write was applied on another server](write-is-applied-on-another-server.md)
+- [A write was sent with another tab's older role](write-is-sent-with-another-tabs-older-role.md)
 - [A wrong `author` blocked all later writes](wrong-author-blocks-writes-for-good.md)
 
 ## Tried, and only eased or without success
@@ -369,7 +393,7 @@ Each script begins with its bug's cause.
 | The fake database of the ingest tests | It orders incarnations by position, as the SQL does. | no |
 | `valid-tokens-of-a-jwks-get-401` | Only its description, since half of its bug is fixed. | no |
 
-The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. Of the 91 scripts, 43 are `timed`, so a run in which one passes does not fail CI.
+The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. A script that is `timed` does not fail CI when it passes.
 
 ## Promises that these fixes narrowed
 
@@ -377,12 +401,14 @@ The manual now states these more weakly than at `e2cbe868`. Each buys a right an
 
 - The client takes under 20 KiB, and not 20 KB.
 - A stream that is held up gets no `up-to-date` every 20 s.
-- A new label of an enum makes some aggregates refetch.
+- A new label in the middle of an enum makes some aggregates refetch.
 - Queries that depend on the zone, some tables, and some on-demand filters are refused.
-- A collection fails after a refetch of 10 s, and fewer guesses are placed in an order.
+- A collection is empty and loading after a refetch of 10 s, and fewer guesses are placed in an order.
+- A slow query of a server-rendered page can stay `behind` at an earlier commit than the client's others.
+- A write's handler cannot run a bare `COMMIT` or `ROLLBACK`.
 - A saved write needs the engine's URL or the API's to stay the same.
 - A new query with a token is refused while Postgres is down.
-- A shape that uses a claim other than `sub` refetches if a row changed twice between two tokens, and a private window behind a proxy refetches when it grows.
+- A shape that uses a claim other than `sub` refetches if a row changed twice between two tokens, as does a stream between two tickets. A private window behind a proxy refetches when it grows.
 - A response that is being read may outlast its token. It holds nothing that was committed later.
 - A row on which a named shape's filter fails is hidden, where Postgres fails the query.
 - On a subscriber, queries with `now()` refetch after an outage.
@@ -403,12 +429,21 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - No cause was found for the earlier failures in `covered_up.rs`, or of `a_fill_is_one_statement_on_an_index`. The other [earlier failures](#failed-runs) were not looked into.
 - In a full run beside eight other builds, `rows_go_round_the_broken_links_on_their_way` timed out. The tests' proxy read the list of all sockets within a handshake of 600 ms, and now asks for one. At the same time `open_streams_outlast_a_serve_node_that_is_killed_paused_stopped_or_cut_off` had one failed request, after all its proxies had stalled on and off for 13 s. Both causes come from the logs, and neither failure was reproduced.
 - `a_guess_is_what_postgres_then_has` failed once in a new test that moved its mock clock too early, which is mended.
-- Seed 1009 of `delivery.test.ts` fails, which is [an open bug](undone-write-is-overtaken-in-another-organization.md). Seed 127 failed under two fixes that were undone.
-- Seed 7087 of the simulation says `Unrepeatable`, alone among 400. As far as it was traced, its checker is wrong: a channel's checkpoint renews the handle, and `compare` files the earlier events under the new one. It is not mended.
+- Seed 1009 of `delivery.test.ts` failed, which was [a bug](undone-write-is-overtaken-in-another-organization.md). Seed 127 failed under two fixes that were undone.
+- Seed 7087 of the simulation said `Unrepeatable`, alone among 400. [Its checker was wrong](judge-of-the-campaign-raises-false-alarms.md). That seed was not replayed.
 - The independent checker of a cluster failed in five of nine runs, each time for needless refetches or refusals that are listed as open. It found no wrong state.
 - The conventions test failed on a link in a comment, which made a circle of imports.
-- At `fa2ce820`, `nor_do_restores_or_a_migration_with_the_triggers_off` in the campaign's `short_round.rs` failed, while the reviews' scripts ran on the same cores. It had passed on an earlier commit. It is not traced.
+- At `fa2ce820`, `nor_do_restores_or_a_migration_with_the_triggers_off` in the campaign's `short_round.rs` failed, while the reviews' scripts ran on the same cores. [The judge was wrong](slow-subset-fails-the-round-of-restores.md).
 - `related/hidden-related-rows-put-the-node-out-of-service` failed on a debug build, and passed once on a release build. It is still counted as open.
+- **CI refused `ccd6d130`,** since `each_adapter_shows_only_what_postgres_had_under_faults` saw a wrong state. That was two real bugs, of [PGlite's loads](app-transaction-stalls-a-load-of-pglite.md) and of [TanStack DB's status](tanstack-is-ready-and-empty-before-it-fails.md).
+- The machine's disk was full for three minutes. Several builds, three end-to-end tests and a live test of access failed then, and passed afterwards.
+- On drafts of the fixes of needless refetches, two of the source's tests failed, each for a bug in the draft. One end-to-end test failed against a stale binary.
+- `narrowing.test.ts` failed once, since it judged a query that it had closed.
+- The demo's test failed once with "the list jumped back", once in a new check of its own, and once because a fix had stopped guessing some counts by an enum.
+- The client's bundle was over its limit for six minutes, and clippy failed twice on new code.
+- Eight runs of the scripts of deploys gave no verdict, and passed when run again. Most found a port in use. The cause of the others is not known.
+- The campaign's third round failed once under a first count of refetches that was too strict.
+- The checker of React flagged some `behind` states just after reloads of a server-rendered page with pending writes. Only the first was traced, to `useWrites().pending` following the client while the rows are still the page's.
 
 # The bugs found earlier
 
