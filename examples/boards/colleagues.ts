@@ -16,7 +16,7 @@ export async function actAsColleagues(pool: Pool) {
   const recent = `(SELECT (1000000 - 100 * floor(random() * 60)::int)::text)`
   const changes = [
     `INSERT INTO tasks SELECT left(md5(random()::text), 10), id, any_title(), 'backlog', NULL, ${now} FROM teams ORDER BY random() LIMIT 1`,
-    `UPDATE tasks SET status = any_of('todo', 'doing', 'done'), rank = ${now} WHERE id = ${recent}`,
+    `UPDATE tasks SET status = any_of('todo', 'doing', 'done')::status, rank = ${now} WHERE id = ${recent}`,
     `UPDATE tasks SET assignee_id = any_of('ada', 'ben', 'cleo', 'dev') WHERE id = ${recent}`,
     `INSERT INTO comments VALUES (gen_random_uuid(), ${recent}, any_of('cleo', 'dev'), any_of('On it.', 'Any news?', 'Looks good.'))`,
   ]

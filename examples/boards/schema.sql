@@ -1,3 +1,4 @@
+CREATE TYPE status AS ENUM ('backlog', 'todo', 'doing', 'done');
 CREATE TABLE users (id text PRIMARY KEY, name text NOT NULL, color text NOT NULL);
 CREATE TABLE teams (id text PRIMARY KEY);
 CREATE TABLE members (user_id text, team_id text REFERENCES teams, PRIMARY KEY (user_id, team_id));
@@ -5,8 +6,7 @@ CREATE TABLE tasks (
   id text COLLATE "C" NOT NULL,
   team_id text NOT NULL,
   title text NOT NULL,
-  -- It is no enum, since a guess can begin a count's new group only if the client can put that in order.
-  status text COLLATE "C" NOT NULL CHECK (status IN ('backlog', 'todo', 'doing', 'done')),
+  status status NOT NULL,
   assignee_id text,
   rank float8 NOT NULL -- A column has its highest rank at the top.
 );
@@ -35,7 +35,7 @@ CREATE FUNCTION any_title() RETURNS text LANGUAGE sql RETURN
   any_of('search', 'sign-in', 'exports', 'the inbox', 'settings', 'uploads', 'invites', 'reports');
 INSERT INTO tasks
   SELECT n, any_of('Design', 'Platform', 'Mobile', 'Growth'), any_title(),
-    CASE WHEN n % 100 = 0 THEN any_of('todo', 'todo', 'doing', 'done', 'done', 'done') ELSE 'backlog' END,
+    CASE WHEN n % 100 = 0 THEN any_of('todo', 'todo', 'doing', 'done', 'done', 'done')::status ELSE 'backlog' END,
     CASE WHEN n % 5 = 0 THEN any_of('ada', 'ben', 'cleo', 'dev') END, n
   FROM generate_series(1, 1000000) AS n;
 INSERT INTO labels SELECT n, name FROM generate_series(100, 1000000, 100) AS n, unnest('{bug,feature,urgent}'::text[]) AS name WHERE random() < 0.3;

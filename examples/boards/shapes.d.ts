@@ -38,7 +38,7 @@ declare module "@sharedview/client" {
         readonly id: string
         readonly team_id: string
         readonly title: string
-        readonly status: string
+        readonly status: "backlog" | "todo" | "doing" | "done"
         readonly assignee_id: string | null
         readonly rank: number
       }

@@ -28,8 +28,8 @@ export function totalsOf(
   for (const [group, terms] of termsOf(key, result, definition, draft, state)) {
     const own = `${key} ${group}`
     const known = result.members.has(own) ? state.rows.get(own)!.text : undefined
-    const [count = 0, ...totals] = JSON.parse(known?.[NO_NAME] ?? "[]")
-    if (primaryKey.length > 0 && count + signsOf(terms) <= 0) {
+    const [, ...totals] = JSON.parse(known?.[NO_NAME] ?? "[]")
+    if (primaryKey.length > 0 && isEmptied(known, terms)) {
       if (known) differences.set(own, undefined)
       continue
     }
@@ -44,7 +44,8 @@ export function totalsOf(
     if (values.some(([, value]) => value === undefined) || values.every(([name, it]) => known?.[name] === it)) continue
     differences.set(own, { table: { schema: NO_NAME, name: NO_NAME, primaryKey }, text: text as TextRow })
   }
-  return differences
+  // The groups that go come first, since a new one may have no place beside them.
+  return new Map([...differences].sort(([, a], [, b]) => Number(Boolean(a)) - Number(Boolean(b))))
 }
 
 /**
@@ -68,21 +69,15 @@ function termsOf(
   state: State,
 ): Map<string, Term[]> {
   const [{ members, saved }, { scope, filter, primaryKey, order }] = [result, definition]
-  const groups = new Map<string, Term[]>()
   const groupOf = (row: TextRow) => JSON.stringify(primaryKey.map((name) => row[name]))
   const grouped = saved.columns.filter(({ aggregate }) => aggregate === "group")
-  const ordered = groupColumnsOf(result, definition, draft)
-  const hasPlace = (row: TextRow) =>
-    [
-      ...Array.from(members.keys(), (key) => state.rows.get(key)!.text),
-      ...Array.from(groups.values(), (it) => it[0]![0]),
-    ].every((other) => order?.(other, row, ordered) !== undefined)
+  const known = new Map(Array.from(members.keys(), (key) => [key.slice(query.length + 1), state.rows.get(key)!.text]))
   // A value that has several spellings may belong to a group that has another.
   const hasGroup = (row: TextRow) =>
     primaryKey.every((name) => name in row) &&
-    (members.has(`${query} ${groupOf(row)}`) ||
-      (grouped.every((column) => row[column.name] === null || isOnlySpelling(row[column.name]!, column)) &&
-        hasPlace(row)))
+    (known.has(groupOf(row)) ||
+      grouped.every((column) => row[column.name] === null || isOnlySpelling(row[column.name]!, column)))
+  let moves: [group: string, term: Term][][] = []
   for (const guessed of draft.rows.values()) {
     const { before, after, columns, scopes } = guessed
     const terms = [
@@ -92,12 +87,27 @@ function termsOf(
     const passes = ([row]: Term) => matches(filter, row, guessed)
     if (!scopes.has(scope) || terms.some((term) => passes(term) === undefined)) continue
     const counted = terms.filter(passes)
-    for (const term of counted.every(([row]) => hasGroup(row)) ? counted : []) {
-      if (!groups.get(groupOf(term[0]))?.push(term)) groups.set(groupOf(term[0]), [term])
-    }
+    if (counted.every(([row]) => hasGroup(row))) moves.push(counted.map((term) => [groupOf(term[0]), term]))
   }
-  return groups
+  // A new group needs a place among those that stay. The rows of one that has none stay where they were, as may their groups.
+  const ordered = groupColumnsOf(result, definition, draft)
+  for (;;) {
+    const [groups, shown] = [new Map<string, Term[]>(), new Map(known)]
+    for (const [group, term] of moves.flat()) if (!groups.get(group)?.push(term)) groups.set(group, [term])
+    for (const [group, terms] of groups) {
+      if (isEmptied(known.get(group), terms)) shown.delete(group)
+      else if (!known.has(group)) shown.set(group, terms[0]![0])
+    }
+    const rows = [...shown.values()]
+    const hasPlace = (row: TextRow) => rows.every((it) => it === row || order?.(it, row, ordered) !== undefined)
+    const [lost] = [...shown].reverse().find(([group, row]) => !known.has(group) && !hasPlace(row)) ?? []
+    if (lost === undefined) return groups
+    moves = moves.filter((move) => move.every(([group]) => group !== lost))
+  }
 }
+
+const isEmptied = (known: TextRow | undefined, terms: Term[]) =>
+  JSON.parse(known?.[NO_NAME] ?? "[0]")[0] + signsOf(terms) <= 0
 
 const signsOf = (terms: Term[]) => terms.reduce((sum, [, sign]) => sum + sign, 0)
 
