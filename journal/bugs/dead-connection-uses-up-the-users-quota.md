@@ -25,3 +25,7 @@ A reloaded page, a tab that takes over and a client of `e2cbe868` do not have th
 ## Tests
 
 `crates/sharedview/tests/protocol/attacks/channels.rs`: `a_clients_next_channel_frees_the_requests_of_its_former_one`. `clients/typescript/test/network.test.ts`: "all of a client's links have one name, which no other client has".
+
+## Second reading
+
+Another model tried to end a channel as another user. That takes the exact name, which is random, travels only in the channel's frames, and was in neither the node's log nor its metrics. Given the name, it cost the client one reconnect, and no rows. A client of your own must not use a name that can be guessed.

@@ -21,3 +21,7 @@ A new group of text without a `COLLATE` waits for the engine if no query holds i
 ## Tests
 
 In `clients/typescript/test/live/guesses.test.ts`: "a new group is put in its collation's order, or else the row stays in its former group". The test of random writes expects every group to be guessed, so its count by name now says `COLLATE "C"`.
+
+## Second reading
+
+The fix [stopped some counts by an enum from following a guess](count-by-an-enum-ignores-a-guess.md). The test of random writes has its count by name without `COLLATE` again, which must be exact unless a new group waits. It now compares the order of groups too.

@@ -21,3 +21,7 @@ A handler fails, and its write is tried again, if it ends a transaction that it 
 ## Tests
 
 In `clients/typescript/test/live/guesses.test.ts`: "a handler's own transaction is a part of the write's, which it cannot end".
+
+## Second reading
+
+Another model ran the transactions of Drizzle, Kysely and Knex in handlers. Commits, refusals, caught errors and their own nested transactions work. It found [two faults of `ROLLBACK`](handlers-rollback-undoes-another-transaction.md). Asking for `SERIALIZABLE` fails the write at every try. By our reading it did so before, too.

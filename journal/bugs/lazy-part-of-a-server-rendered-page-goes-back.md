@@ -21,3 +21,7 @@ Until its query has loaded, a late part is `behind`, and older than the rest, as
 ## Tests
 
 In `clients/typescript/test/live/react.test.ts`: "a part that hydrates after the rest is live keeps its rows", and "a page that a server has rendered hydrates, and then fetches only what it missed", which now allows a store no first sync. Two older tests used an empty store to get a client that is older than its page, and now use one with rows.
+
+## Second reading
+
+Two tests had moved from an empty store to one with rows. Both cases are tested with an empty store again: the rows go when `user` changes, and the client leaves a position that the engine has not reached.

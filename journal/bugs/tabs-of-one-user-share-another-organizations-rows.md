@@ -23,3 +23,7 @@ Such a tab waits 4 s for its rows, has its own connection, and does not find its
 ## Tests
 
 They are in `clients/typescript/test/tabs.test.ts`: "tabs with one `user` share no rows across …", "tabs that switch organization together go on sharing" and "tabs with one `user` share rows only within an organization". The last required tabs with a fixed `trace: 1` and `trace: 2` to share, which no client can tell from `clinic: 1` and `clinic: 2`. Its `trace` now differs in each token, and its tabs also differ in their session.
+
+## Second reading
+
+The test's tabs used to share rows although each had its own fixed `trace`. That cannot be restored, since nothing tells such a claim from `clinic`.

@@ -1,6 +1,6 @@
 # A write that a failover undid was overtaken in another organization
 
-A second model's reading of the client's writes found this, in seed 1009 of `delivery.test.ts`. It has been shown only in our model of a browser, and has no script.
+A second model's reading of the client's writes found this, in seed 1009 of `delivery.test.ts`. The bug has been shown only in our model of a browser, and has no script.
 
 ## How it showed
 
@@ -23,3 +23,7 @@ One request for each such write. It now also leaves the store, where it used to 
 ## Tests
 
 In `clients/typescript/test/outbox.test.ts`: "a write that a failover undoes is not passed in another organization after a reload", and "a write whose answer was lost holds up none in another organization, and leaves the store".
+
+## Second reading
+
+Another model ran the fix in Chromium, against `applyWrite` and a Postgres whose synchronous standby was cut off and then promoted, with and without a reload. Each write was applied once, in order and in its own organization, and no inquiry left a refusal. An inquiry also released a write whose answer was lost.

@@ -21,3 +21,7 @@ Without `user`, the option no longer carries pending writes across a change of i
 ## Test
 
 In `clients/typescript/test/outbox.test.ts`: "another issuer's user is another user, whichever claims the app names".
+
+## Second reading
+
+An existing test had changed `iss` along with another claim, and lost that case with this fix. It is a test again, for an app that gives `user`.

@@ -64,6 +64,13 @@ story("a claim that differs in every token holds no write, nor does one that the
   await goOnline(api, [1, 2])
 })
 
+story("with `user`, a write outlasts a change of issuer if the app leaves that claim out", async (api) => {
+  const user = () => "ada"
+  ;(await writeOffline(api, api.open({ ...ADA, theme: "dark", iss: "old" }, { user }))).crash()
+  api.open({ ...ADA, theme: "light", iss: "new" }, { user }, { organizationClaims: ["company"] })
+  await goOnline(api, [1])
+})
+
 story("another issuer's user is another user, whichever claims the app names", async (api) => {
   const page = api.open({ ...ADA, iss: "staff" }, {}, { organizationClaims: ["company"] })
   ;(await writeOffline(api, page)).become({ ...ADA, iss: "guests" })

@@ -1,7 +1,7 @@
 // On the API's side: keeps a handler's statements inside its transaction, and tells a rejected write from a passing fault.
 
 import type { Connection } from "../server.js"
-import { nested } from "./nesting.js"
+import { Nesting, UNDO } from "./nesting.js"
 
 /** What node-postgres says of an error. */
 interface Failure {
@@ -16,6 +16,7 @@ interface Failure {
 /** In milliseconds. */
 const HEARTBEAT = 5000
 const IN_FAILED_TRANSACTION = "25P02"
+const NO_SUCH_SAVEPOINT = "3B001"
 /**
  * A wrapper may keep only the code. But Node's own codes, such as EPIPE, and other services', such as 20503, have no severity
  * either, so without one only the commonest rejections count.
@@ -48,13 +49,6 @@ export function isRejection(error: Failure | undefined): boolean {
   return !DEFINED.test(code) || JUDGES.test(routine) || PARAMETER.test(where)
 }
 
-/** node-postgres also takes an object with a `text`, which is what query builders pass. */
-function confined<Sql extends string | { text?: string }>(sql: Sql): Sql {
-  if (typeof sql === "string") return nested(sql) as Sql
-  const text = sql?.text && nested(sql.text)
-  return text === sql?.text ? sql : Object.assign({}, sql, { text })
-}
-
 /**
  * Lends a handler the connection until it has ended. A branch of it may run on, as under `Promise.all` when another has
  * thrown. That branch's statements would come after the `ROLLBACK`, and commit by themselves or join another request's.
@@ -69,11 +63,25 @@ export async function runHandler(
   const running = new Set<Promise<unknown>>()
   let failure: Failure | undefined
   let isOver = false
+  const nesting = new Nesting()
+
+  /** node-postgres also takes an object with a `text`, which is what query builders pass. */
+  function send(sql: string | { text?: string }, ...rest: [unknown[]?]) {
+    const given = typeof sql === "string" ? sql : sql?.text
+    const text = given && nesting.rewrite(given)
+    const confined = text === given ? sql : typeof sql === "string" ? text : { ...sql, text }
+    const result = database.query(confined as string, ...rest)
+    if (!text?.trimStart().startsWith(UNDO)) return result
+    // A `catch` may roll back what has not begun. That fails the write, and must not hide what the handler then throws.
+    return Promise.resolve(result).catch((error: Failure) => {
+      if (error?.code !== NO_SUCH_SAVEPOINT) throw error
+      failure ??= error
+      return { rows: [], rowCount: null }
+    })
+  }
 
   const query: Connection["query"] = (sql, ...rest) => {
-    const result = isOver
-      ? Promise.reject(new Error("the write's transaction has ended"))
-      : database.query(confined(sql), ...rest)
+    const result = isOver ? Promise.reject(new Error("the write's transaction has ended")) : send(sql, ...rest)
     const ended: Promise<unknown> = Promise.resolve(result)
       .catch((error: Failure) => {
         if (error?.code !== IN_FAILED_TRANSACTION) failure = error
@@ -91,6 +99,8 @@ export async function runHandler(
     isOver = true
     // If a failure that the handler caught has aborted the transaction, this says so. `COMMIT` would roll back in silence.
     if (failure) await database.query("SELECT")
+    if (nesting.isInDoubt)
+      throw new Error("a handler that goes on after a ROLLBACK must run its transactions one at a time")
   } catch (error) {
     throw (error as Failure | undefined)?.code === IN_FAILED_TRANSACTION ? (failure ?? error) : error
   } finally {

@@ -10,23 +10,45 @@ const TOKEN = RegExp(
 )
 const CONTROL = /^(begin|start|commit|end|rollback|abort|prepare)$/i
 
-/** Postgres then judges the rest: to end what the handler has not begun, or to change the isolation level, fails the write. */
-export function nested(sql: string): string {
-  let [result, at] = ["", 0]
-  for (const { words, start, end } of controlsIn(sql)) {
-    const text = replacementOf(words.join(" ").toLowerCase())
-    if (text) [result, at] = [result + sql.slice(at, start) + text, end]
-  }
-  return result + sql.slice(at)
-}
+/** What a `ROLLBACK` becomes. */
+export const UNDO = `ROLLBACK TO ${SAVEPOINT}; RELEASE ${SAVEPOINT}`
 
-function replacementOf(statement: string): string | undefined {
-  const [, verb, rest = ""] = /^(\w+)(?: work\b| transaction\b)? ?(.*)/s.exec(statement)!
-  if (verb === "begin" || verb === "start") return rest ? `${SAVEPOINT}; SET TRANSACTION ${rest}` : SAVEPOINT
-  if (verb === "prepare") return /^prepare transaction (?!as\b|\()/.test(statement) ? FAILURE : undefined
-  if (!/^(and (no )?chain)?$/.test(rest)) return
-  const undo = verb === "rollback" || verb === "abort" ? `ROLLBACK TO ${SAVEPOINT}; ` : ""
-  return `${undo}RELEASE ${SAVEPOINT}${rest === "and chain" ? `; ${SAVEPOINT}` : ""}`
+/** The transactions of one run of a handler. */
+export class Nesting {
+  /** Whether one was rolled back that had overlapped another. They share a connection, so it may have undone the wrong work. */
+  isInDoubt = false
+  #open = 0
+  #haveOverlapped = false
+
+  /** Postgres then judges the rest: to end what the handler has not begun, or to change the isolation level, fails the write. */
+  rewrite(sql: string): string {
+    let [result, at] = ["", 0]
+    for (const { words, start, end } of controlsIn(sql)) {
+      const text = this.#replacementOf(words.join(" ").toLowerCase())
+      if (text) [result, at] = [result + sql.slice(at, start) + text, end]
+    }
+    return result + sql.slice(at)
+  }
+
+  #replacementOf(statement: string): string | undefined {
+    const [, verb, rest = ""] = /^(\w+)(?: work\b| transaction\b)? ?(.*)/s.exec(statement)!
+    if (verb === "begin" || verb === "start") return rest ? `${this.#begin()}; SET TRANSACTION ${rest}` : this.#begin()
+    if (verb === "prepare") return /^prepare transaction (?!as\b|\()/.test(statement) ? FAILURE : undefined
+    if (!/^(and (no )?chain)?$/.test(rest)) return
+    const end = this.#end(verb === "rollback" || verb === "abort")
+    return rest === "and chain" ? `${end}; ${this.#begin()}` : end
+  }
+
+  #begin(): string {
+    this.#haveOverlapped = this.#open++ > 0
+    return SAVEPOINT
+  }
+
+  #end(isUndone: boolean): string {
+    this.isInDoubt ||= isUndone && this.#haveOverlapped
+    this.#open = Math.max(0, this.#open - 1)
+    return isUndone ? UNDO : `RELEASE ${SAVEPOINT}`
+  }
 }
 
 /** The statements that may begin or end a transaction, without their comments. */

@@ -71,6 +71,12 @@ const CHOICES = {
   data: ["text", { a: [1] }],
   cost: ["9.5", "10", "10.00"],
 }
+const FILTERED = { big: "count(*) FILTER (WHERE n > 2)", sum: `sum(n) FILTER (WHERE ("Is it"))` }
+/** The client cannot put all their groups in order, so a new one may wait for the engine. */
+const UNORDERED: Omit<TableQuery, "table">[] = [
+  { groupBy: ["name"], select: FILTERED },
+  { groupBy: ["mood"], select: { all: "count(*)" } },
+]
 const NARROWINGS: Omit<TableQuery, "table">[] = [
   {},
   { columns: ["id", "part", "name"] },
@@ -85,10 +91,8 @@ const NARROWINGS: Omit<TableQuery, "table">[] = [
   { where: "mood != 'cross'", orderBy: 'at, cost DESC, id COLLATE "C"', limit: 3 },
   { select: { all: "count(*)", named: "count(name)", sum: "sum(n)" } },
   { where: '"Is it"', groupBy: ["n", '"Is it"'], select: { "How many": "COUNT(*)", sum: "sum(part)" } },
-  {
-    groupBy: ['name COLLATE "C"'],
-    select: { big: "count(*) FILTER (WHERE n > 2)", sum: `sum(n) FILTER (WHERE ("Is it"))` },
-  },
+  { groupBy: ['name COLLATE "C"'], select: FILTERED },
+  ...UNORDERED,
 ]
 
 test("random writes are guessed as Postgres then has them, through filters, orders and counts", async () => {
@@ -98,7 +102,8 @@ test("random writes are guessed as Postgres then has them, through filters, orde
   const look = () =>
     queries.map(({ rows, keys }, index) => {
       const pairs = rows.map((row, at) => ({ key: keys[at]!, row }))
-      return NARROWINGS[index]!.orderBy ? pairs : pairs.sort((a, b) => (a.key < b.key ? -1 : 1))
+      const { orderBy, groupBy } = NARROWINGS[index]!
+      return orderBy || groupBy ? pairs : pairs.sort((a, b) => (a.key < b.key ? -1 : 1))
     })
   function write() {
     const key = { id: `a/"${random(8)}`, part: PART }
@@ -108,10 +113,13 @@ test("random writes are guessed as Postgres then has them, through filters, orde
     return writes.run(kind, { table: "things", row: { ...key, ...Object.fromEntries(values) } }).confirmed
   }
   for (let round = 0; round < 80; round++) {
+    const before = look()
     const confirmed = Array.from({ length: 1 + random(3) }, write)
     const guessed = look()
     await Promise.all(confirmed)
     for (const [index, real] of look().entries()) {
+      const isWaiting = (key: string) => [before, guessed].every((it) => it[index]!.every((row) => row.key !== key))
+      if (UNORDERED.includes(NARROWINGS[index]!) && real.some(({ key }) => isWaiting(key))) continue
       // Only the engine knows which rows take the place of those that leave a full window.
       const known = NARROWINGS[index]!.limit === 3 ? Math.max(guessed[index]!.length, 3 - confirmed.length) : Infinity
       assert.deepEqual([NARROWINGS[index], guessed[index]], [NARROWINGS[index], real.slice(0, known)])
@@ -216,6 +224,26 @@ test("a new group is put in its collation's order, or else the row stays in its 
     await confirmed
     assert.deepEqual(guessed, isGuessed ? groups.rows : before)
   }
+})
+
+test("a new group of an enum needs a place only among the groups that stay", async () => {
+  await source.query(`
+    CREATE TYPE phase AS ENUM ('todo', 'doing', 'done');
+    CREATE TABLE chores (id int PRIMARY KEY, phase phase);
+    INSERT INTO chores VALUES (1, 'todo'), (2, 'todo')`)
+  const groups = client.query({ table: "chores", groupBy: ["phase"], select: { n: "count(*)" } })
+  await Promise.all([groups.ready, client.query({ table: "chores" }).ready])
+  const look = () => groups.rows.map(({ phase, n }) => `${n} ${phase}`).join()
+  async function move(...phases: string[]) {
+    const made = phases.map((phase, at) => writes.run("update", { table: "chores", row: { id: at + 1, phase } }))
+    const guessed = look()
+    await Promise.all(made.map(({ confirmed }) => confirmed))
+    return [guessed, look()]
+  }
+  assert.deepEqual(await move("done", "done"), ["2 done", "2 done"])
+  assert.deepEqual(await move("todo", "doing"), ["2 done", "1 todo,1 doing"])
+  assert.deepEqual(await move("done", "done"), ["2 done", "2 done"])
+  assert.deepEqual(await move("todo"), ["2 done", "1 todo,1 done"])
 })
 
 test("a row that one write takes out of every query is still guessed by the next, unless it is gone", async (t) => {
@@ -411,6 +439,36 @@ test("a handler's own transaction is a part of the write's, which it cannot end"
     await assert.rejects(run([insert(1), end]), /savepoint|must not end/)
     assert.equal((await source.query("TABLE effects")).rowCount, 0)
   }
+})
+
+test("a handler's ROLLBACK neither undoes another of its transactions in silence, nor hides why it gave up", async () => {
+  async function transaction(database: Connection, id: number, isBegun = true) {
+    try {
+      if (isBegun) await database.query("BEGIN")
+      await checkAndInsert(database, id)
+      if (id < 0) throw new Refusal("no")
+      await database.query("COMMIT")
+    } catch (error) {
+      await database.query("ROLLBACK")
+      throw error
+    }
+  }
+  const together = (ids: number[]) => (database: Connection) =>
+    Promise.allSettled(ids.map((id) => transaction(database, id)))
+  for (const ids of [
+    [1, -1],
+    [-1, 1],
+  ]) {
+    await assert.rejects(outcomeOf(together(ids)), /one at a time/)
+  }
+  const inTurn = (database: Connection) => together([1, 2])(database).then(() => together([-1])(database))
+  assert.deepEqual(await outcomeOf(inTurn), [null, [1, 2]])
+  assert.deepEqual(await outcomeOf((it) => Promise.all([1, -1].map((id) => transaction(it, id)))), ["no", []])
+  assert.deepEqual(await outcomeOf((database) => transaction(database, -1, false)), ["no", []])
+  await assert.rejects(
+    outcomeOf((database) => transaction(database, -1, false).catch(() => {})),
+    /savepoint/,
+  )
 })
 
 test("a write's number is recorded although its handler takes a role that could not do that", async () => {

@@ -252,6 +252,25 @@ test("a page goes when `user` changes, although the server's client had no `user
   assert.equal(drawn.at(-1), "loading ")
 })
 
+test("so do the rows that an empty store has taken from the page", async (t) => {
+  let user = "1/a"
+  const { client, drawn, shows } = await hydrate(t, { store: deviceStore(new MemoryRecords()), user: () => user })
+  await shows("live 0")
+  user = "1/b"
+  const refreshed = client.refresh()
+  flushSync(() => {})
+  assert.equal(drawn.at(-1), "loading ")
+  await refreshed
+})
+
+test("an empty store does not stay with a page whose position the engine has not reached", async (t) => {
+  const { client, drawn, shows } = await hydrate(t, { store: deviceStore(new MemoryRecords()) }, later)
+  assert.equal(drawn[0], "behind 0")
+  await shows("live 0")
+  const { rows } = await source.query("SELECT pg_current_wal_insert_lsn() - '0/0' AS position")
+  assert(client.position! <= BigInt(rows[0].position))
+})
+
 test("a page outlasts a client that is live at an earlier position, but not for good", async (t) => {
   const { drawn, shows } = await hydrate(t, await returning(t), later)
   assert.equal(drawn.at(-1), "behind 0")
