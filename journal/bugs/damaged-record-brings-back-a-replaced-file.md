@@ -17,3 +17,7 @@ The record and the saved date have a checksum, and a file that fails it counts a
 ## Test
 
 `a_record_that_names_no_database_or_is_damaged_puts_nothing_in_force`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
+
+## Second reading
+
+A second model read the fix, and found no fault in it.

@@ -17,3 +17,7 @@ A paused node is signalled with a leaking file. Later another is restarted with 
 ## Test
 
 `a_file_that_waits_for_its_migration_outlasts_an_earlier_change` and `a_signal_to_any_node_settles_the_doubt_of_another`, in [`shape_instructions.rs`](../../crates/sharedview/tests/protocol/shape_instructions.rs).
+
+## Second reading
+
+A second model read the fix, and found no fault in it.

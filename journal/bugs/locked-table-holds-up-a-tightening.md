@@ -17,3 +17,7 @@ Only the shapes that change are planned, and the warning is set before the file 
 ## Test
 
 `a_locked_table_holds_up_only_a_change_to_its_own_shape_and_the_node_says_so`, in [`shape_instructions.rs`](../../crates/sharedview/tests/protocol/shape_instructions.rs).
+
+## Second reading
+
+A second model read the fix, and found no fault in it.

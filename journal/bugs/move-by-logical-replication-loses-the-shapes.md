@@ -10,14 +10,16 @@ If the subscriber began from a full dump, it had the versions. But its subscript
 
 ## Cause
 
-The trigger `skip_restored_rows` dropped whatever a subscription inserted, the row of `facts` with the versions included. Each change also deletes the former row. `facts` has `REPLICA IDENTITY FULL`, so a subscriber that has a row with the same `history` goes on to compare the JSON.
+The trigger `skip_restored_rows` dropped whatever a subscription inserted, the row of `facts` with the versions included. Each change also deletes the former row. `facts` has `REPLICA IDENTITY FULL`, so a subscriber that had a row with the same `history` went on to compare the JSON.
 
 ## Fix
 
-The trigger lets the new row in under a name of its own, and renames the row that the subscriber had. The deletion that follows then matches nothing. After a move the versions are hearsay, as after a dump.
-
-Another type for the column would break the builds of schema 36, and another column would stop every existing subscriber. A subscriber whose copy of the schema is older than 37 keeps the old trigger. A second subscriber, which began from a dump of the first, can still stop.
+The trigger lets that row in, and [the column is text](copied-subscriber-stops.md), which can be compared. After a move the versions are hearsay, as after a dump. A subscriber whose copy of the schema is older than 37 keeps the old trigger.
 
 ## Test
 
 `a_subscriber_follows_changes_of_the_shapes_and_keeps_the_last_for_a_move`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
+
+## Second reading
+
+The first fix renamed the subscriber's rows, so that no deletion matched them. Three other kinds of row stopped a subscriber in the same way, so the types were changed instead.

@@ -17,3 +17,7 @@ A standby with an empty directory reads the versions that Postgres keeps, and ch
 ## Test
 
 `a_standby_with_an_empty_directory_checks_the_shapes_that_it_would_change`, in [`shape_instructions.rs`](../../crates/sharedview/tests/protocol/shape_instructions.rs).
+
+## Second reading
+
+A second model read the fix, and found no fault in it.

@@ -17,3 +17,7 @@ The node retries [its last instruction, with that one's date](../shapes-in-force
 ## Test
 
 `a_file_that_waits_for_its_migration_yields_to_the_next`, in [`shape_instructions.rs`](../../crates/sharedview/tests/protocol/shape_instructions.rs).
+
+## Second reading
+
+A second model read the fix, and found no fault in it.

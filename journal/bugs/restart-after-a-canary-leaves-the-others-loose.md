@@ -17,3 +17,7 @@ A new node runs with a tighter file, which is the first with a pool. A restart o
 ## Test
 
 `a_restart_with_the_file_of_other_nodes_leaves_the_former_fellows_in_doubt`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
+
+## Second reading
+
+The doubt outlasted the deploy, and [refused its rollback](rollback-after-a-canary-is-refused.md).

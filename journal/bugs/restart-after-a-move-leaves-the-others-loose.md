@@ -17,3 +17,7 @@ A record is this deployment's if the catalog already has its version, whatever d
 ## Test
 
 `a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_doubt`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
+
+## Second reading
+
+A second model read the fix. A single process still went back to its earlier file after such a move. But [a later restart can miss the node that moved first](node-that-moves-with-a-new-file-leaves-its-fellows.md).

@@ -17,3 +17,7 @@ While no leader runs, one node is signalled with a new file, and then another wi
 ## Test
 
 `a_rollback_wins_over_an_earlier_change_that_arrives_after_it`, in [`shape_instructions.rs`](../../crates/sharedview/tests/protocol/shape_instructions.rs).
+
+## Second reading
+
+A second model read the fix, and found no fault in it.

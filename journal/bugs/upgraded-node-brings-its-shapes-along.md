@@ -17,3 +17,7 @@ The leader logs such a version once more, with its database. A record that names
 ## Test
 
 `a_record_that_names_no_database_or_is_damaged_puts_nothing_in_force`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs), and `a_version_of_the_last_release_is_given_its_database_once`, in [`named_shapes.rs`](../../crates/model/src/named_shapes.rs).
+
+## Second reading
+
+A second model read the fix, and found no fault in it.

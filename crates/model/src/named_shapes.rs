@@ -89,10 +89,11 @@ impl ShapesVersion {
             && !self.is_related_to(other)
     }
 
-    /// Whether the other is hearsay that this version confirms or replaces.
+    /// Whether the other is hearsay that this version confirms or replaces. Not all hearsay lists its own file.
     fn settles(&self, other: &ShapesVersion) -> bool {
+        let has_replaced = || self.files[1..].contains(&FileId::of(&other.text));
         (other.is_hearsay && !self.is_hearsay && self.is_for_same_nodes(other))
-            && (self.number >= other.number && self.files.contains(&other.files[0]))
+            && (self.number >= other.number && (self.files.contains(&other.files[0]) || has_replaced()))
     }
 
     /// Whether the catalog needs no entry for the other beside this one. Each deploy would otherwise leave one behind.

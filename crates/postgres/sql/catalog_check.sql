@@ -256,7 +256,7 @@ $$;
 CREATE OR REPLACE FUNCTION @name@.check_catalog(slot text, walsender int, writer xid[], after int8, skips_harmless bool DEFAULT false)
 RETURNS json LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
-  checked pg_snapshot := (SELECT snapshot FROM @name@.judged);
+  checked pg_snapshot := (SELECT snapshot::pg_snapshot FROM @name@.judged);
   -- These are read first, so that `checking` sees what their commands did.
   failures tid[] := ARRAY(SELECT ctid FROM @name@.trigger_failures);
   overlapping tid[] := ARRAY(SELECT ctid FROM @name@.lapses WHERE may_overlap);
@@ -378,7 +378,7 @@ BEGIN
   passed := (SELECT last_value FROM @name@.cleared WHERE is_called AND last_value <= @name@.head());
   PERFORM @name@.request_check(), @name@.write_watermark();
   RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8, 'cleared', passed, 'head', @name@.head(),
-    'inferred', ARRAY(SELECT migration FROM @name@.inferred ORDER BY noted),
+    'inferred', ARRAY(SELECT migration::json FROM @name@.inferred ORDER BY noted),
     'is_check_due', EXISTS (SELECT FROM @name@.judged WHERE timeline <> @name@.current_timeline()));
 END $$;
 

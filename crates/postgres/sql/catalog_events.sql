@@ -2,7 +2,8 @@
 -- sign one. So an event is a row of the table `facts`, which only the engine can write. The row is inserted and
 -- deleted at once, and the stream carries the insert.
 
-CREATE TABLE IF NOT EXISTS @name@.facts (history text, message json NOT NULL);
+CREATE TABLE IF NOT EXISTS @name@.facts (history text, message text NOT NULL);
+ALTER TABLE @name@.facts ALTER message TYPE text;
 -- If a publication FOR ALL TABLES takes this table in, deleting from it needs a replica identity.
 ALTER TABLE @name@.facts REPLICA IDENTITY FULL;
 -- Every read writes here, and would have to wait for a vacuum that truncates the table.

@@ -149,7 +149,7 @@ BEGIN
     WHEN @name@.transaction_status(t.xmin) <> 'committed' THEN false
     -- A check has examined this version.
     WHEN EXISTS (SELECT FROM @name@.watched JOIN @name@.object_versions(ARRAY[t.oid]) USING (object, version) WHERE root = parent) THEN false
-    WHEN typrelid = parent AND age(t.xmin) > (SELECT age(pg_snapshot_xmin(snapshot)::xid) FROM @name@.judged) THEN false
+    WHEN typrelid = parent AND age(t.xmin) > (SELECT age(pg_snapshot_xmin(snapshot::pg_snapshot)::xid) FROM @name@.judged) THEN false
     ELSE @name@.count_unseen_rows('pg_type', 'oid', ARRAY[oid]) >= 2 END;
 END $$;
 

@@ -96,7 +96,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.keep_time(slot text, walsender int, kept json) RETURNS bool LANGUAGE plpgsql AS $$
 BEGIN
   PERFORM @name@.require_slot(slot, walsender);
-  DELETE FROM @name@.facts WHERE CASE WHEN history = 'times' THEN (message #>> '{sent,position}')::int8
+  DELETE FROM @name@.facts WHERE CASE WHEN history = 'times' THEN (message::json #>> '{sent,position}')::int8
     < (SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = slot) END;
   INSERT INTO @name@.facts SELECT 'times', kept WHERE (kept #>> '{sent,position}')::int8 <= @name@.head();
   RETURN FOUND;

@@ -2,18 +2,11 @@
 
 -- Our tables describe this database's own objects and log, so the rows of a dump are wrong in them. They are
 -- skipped, and the restore sees no error. A dump empties the search path, which the engine and its triggers never do.
--- So does a subscription's worker. The named shapes are let in, since the deployment may be moving here. But no row may
--- keep the name that it has at the publisher: its deletion comes next, and would fail for ever on comparing JSON.
+-- So does a subscription's worker. The named shapes are let in, since the deployment may be moving here.
 CREATE OR REPLACE FUNCTION @name@.skip_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF TG_TABLE_NAME = 'facts' THEN
-    IF starts_with(NEW.history, 'shapes') THEN
-      DELETE FROM @name@.facts WHERE starts_with(history, 'shapes copied') AND NEW.history = 'shapes';
-      UPDATE @name@.facts SET history = 'shapes held ' || gen_random_uuid() WHERE starts_with(history, 'shapes')
-        AND NOT starts_with(history, 'shapes copied');
-      NEW.history := 'shapes copied ' || gen_random_uuid();
-      RETURN NEW;
-    END IF;
+    IF NEW.history = 'shapes' THEN RETURN NEW; END IF;
   END IF;
   RETURN NULL;
 END $$;

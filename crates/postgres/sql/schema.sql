@@ -93,9 +93,17 @@ CREATE TABLE IF NOT EXISTS @name@.trigger_failures ();
 -- This table has one row. Every transaction that the snapshot sees has been through catalog_check.sql, which last ran
 -- on `timeline`. That is NULL if it ran for a session that polls. `written_by` differs from the row's `xmin` in a copy.
 CREATE TABLE IF NOT EXISTS @name@.judged ();
-ALTER TABLE @name@.judged ADD IF NOT EXISTS snapshot pg_snapshot, ADD IF NOT EXISTS timeline text, ADD IF NOT EXISTS written_by xid,
+ALTER TABLE @name@.judged ADD IF NOT EXISTS snapshot text, ADD IF NOT EXISTS timeline text, ADD IF NOT EXISTS written_by xid,
   DROP IF EXISTS relations, DROP IF EXISTS types, DROP IF EXISTS schemas, DROP IF EXISTS has_parents, DROP IF EXISTS versions, DROP IF EXISTS objects;
 INSERT INTO @name@.judged SELECT WHERE NOT EXISTS (SELECT FROM @name@.judged);
+-- Earlier versions had a `pg_snapshot`. The rewrite gives the row a new `xmin`, which must not make it look like a copy.
+DO $$
+DECLARE
+  is_original bool := EXISTS (SELECT FROM @name@.judged WHERE written_by = xmin AND pg_typeof(snapshot) <> 'text'::regtype);
+BEGIN
+  ALTER TABLE @name@.judged ALTER snapshot TYPE text;
+  IF is_original THEN UPDATE @name@.judged SET written_by = pg_current_xact_id()::xid; END IF;
+END $$;
 
 -- The relations, types, schemas and publications that each table depends on, and their versions at the last check.
 CREATE TABLE IF NOT EXISTS @name@.watched (root oid, object oid, bucket int NOT NULL, version int8 NOT NULL, PRIMARY KEY (root, object));
@@ -104,7 +112,7 @@ ALTER TABLE @name@.watched ADD IF NOT EXISTS checked_writers jsonb;
 CREATE INDEX IF NOT EXISTS watched_bucket ON @name@.watched (bucket);
 
 -- Each `inference::InferredMigration` that the slot has yet to pass, and how far the WAL had come when it was found.
-CREATE TABLE IF NOT EXISTS @name@.inferred (noted int8 NOT NULL, migration json NOT NULL);
+CREATE TABLE IF NOT EXISTS @name@.inferred (noted int8 NOT NULL, migration text NOT NULL);
 
 -- The transactions since the last check that call for no other. `joined` is a table that one of them joined, until that
 -- table has been examined. See `skip_check`.
@@ -119,14 +127,15 @@ CREATE TABLE IF NOT EXISTS @name@.withdrawn (root regclass NOT NULL);
 CREATE TABLE IF NOT EXISTS @name@.key_choices (rank int NOT NULL, relation oid NOT NULL, key_numbers int2[] NOT NULL,
   schema_name name NOT NULL, table_name name NOT NULL, key_names name[] NOT NULL);
 
--- If a publication FOR ALL TABLES takes these tables in, updating them needs a replica identity.
+-- If a publication FOR ALL TABLES takes these tables in, updating them needs a replica identity. A subscriber then finds
+-- a row by comparing every column, and stops for ever at a type with no equality. So JSON and snapshots are kept as text.
 ALTER TABLE @name@.key_choices REPLICA IDENTITY FULL;
 ALTER TABLE @name@.withdrawn REPLICA IDENTITY FULL;
 ALTER TABLE @name@.settings REPLICA IDENTITY FULL;
 ALTER TABLE @name@.lapses REPLICA IDENTITY FULL;
 ALTER TABLE @name@.trigger_failures REPLICA IDENTITY FULL;
 ALTER TABLE @name@.judged REPLICA IDENTITY FULL;
-ALTER TABLE @name@.inferred REPLICA IDENTITY FULL;
+ALTER TABLE @name@.inferred REPLICA IDENTITY FULL, ALTER migration TYPE text;
 
 -- A table and all its partitions or children. Unlike pg_partition_tree, it takes no locks.
 CREATE OR REPLACE FUNCTION @name@.members(root oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$

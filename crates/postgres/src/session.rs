@@ -384,16 +384,15 @@ impl SourceSession for Session {
 
     async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
         let sql = "SELECT coalesce(json_agg(version), '[]') \
-            FROM @name@.facts, json_array_elements(message) version WHERE starts_with(history, 'shapes')";
+            FROM @name@.facts, json_array_elements(message::json) version WHERE history = 'shapes'";
         Ok(self.0.call(Priority::Move, sql, &[]).await?)
     }
 
     /// This row stays in `facts`. The decoder ignores it, as another history's. A table of its own
-    /// would stop every subscriber to a publication `FOR ALL TABLES` at the upgrade. The insert comes first, for `skip_row`.
+    /// would stop every subscriber to a publication `FOR ALL TABLES` at the upgrade.
     async fn keep_shapes(&self, versions: &[Arc<ShapesVersion>]) -> Result<(), IngestError> {
-        let sql = "WITH new AS (INSERT INTO @name@.facts SELECT 'shapes', $1::json FROM @name@.require_slot($2, $3) RETURNING 1), \
-            former AS (DELETE FROM @name@.facts WHERE starts_with(history, 'shapes') AND EXISTS (SELECT FROM new)) \
-            SELECT NULL::json FROM new";
+        let sql = "WITH former AS (DELETE FROM @name@.facts WHERE history = 'shapes') \
+            INSERT INTO @name@.facts SELECT 'shapes', $1::json FROM @name@.require_slot($2, $3) RETURNING NULL";
         let AcquiredSlot { slot, walsender, .. } = &self.0.acquired;
         Ok(self
             .0
@@ -411,7 +410,7 @@ impl SourceSession for Session {
     }
 
     async fn kept_times(&self) -> Result<Vec<ReplicatedTime>, IngestError> {
-        let sql = "SELECT coalesce(json_agg(message), '[]') FROM @name@.facts WHERE history = 'times'";
+        let sql = "SELECT coalesce(json_agg(message::json), '[]') FROM @name@.facts WHERE history = 'times'";
         Ok(self.0.call(Priority::Move, sql, &[]).await?)
     }
 

@@ -252,7 +252,7 @@ async fn the_slot_does_not_pass_a_migration_that_no_transaction_has_carried(
     while follower.history.is_empty() {
         let complete = follower.position;
         follower.step().await?;
-        let recorded = "SELECT min((migration ->> 'after')::int8) FROM sharedview.inferred";
+        let recorded = "SELECT min((migration::json ->> 'after')::int8) FROM sharedview.inferred";
         let after: Option<i64> = owner.postgres.connect().await?.query_one(recorded, &[]).await?.get(0);
         assert!(after.is_none_or(|after| complete <= Position(after as u64)));
     }

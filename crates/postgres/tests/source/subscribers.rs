@@ -7,13 +7,15 @@ use sv_ports::{Anchor, ReplicatedTime, Source};
 use sv_postgres::{Describer, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, ROLES, Role, name, refusal, set_up, source_config, start, until};
+use crate::follower::{Follower, ROLES, Role, dumpable, name, refusal, set_up, source_config, start, until};
 
 on_each_version!(
     the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts,
     a_table_keeps_the_identity_by_which_a_subscription_finds_its_rows,
     a_later_subscription_gets_that_identity_back,
     a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it,
+    a_subscriber_that_began_from_a_full_dump_goes_on,
+    columns_with_no_equality_become_text_and_the_history_goes_on,
 );
 
 const TABLE: &str = "CREATE TABLE t (id int PRIMARY KEY)";
@@ -165,5 +167,59 @@ async fn a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it(
     let mut kept = follower.opened.session.kept_times().await?;
     kept.sort_by_key(|it| it.logged);
     assert_eq!(kept, times[1..]);
+    Ok(())
+}
+
+/// It has the rows of the engine's tables, and compares every column to find one that the publisher changes.
+async fn a_subscriber_that_began_from_a_full_dump_goes_on(options: PostgresOptions) -> Result<()> {
+    let ((publisher, follower), subscriber) =
+        tokio::try_join!(start(dumpable(options.clone()), TABLE), Postgres::start_with(options))?;
+    follower.stop(&publisher).await?;
+    let rows = "INSERT INTO sharedview.facts VALUES ('times', '{}'), ('shapes', '[]');
+        INSERT INTO sharedview.inferred VALUES (1, '{}'); CREATE PUBLICATION everything FOR ALL TABLES";
+    publisher.execute(rows).await?;
+    let copy = format!("pg_dump --no-privileges --no-owner | psql -p {}", subscriber.port());
+    assert_eq!(publisher.shell(&copy).await?, [""; 0]);
+    let subscribe = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", publisher.url());
+    subscriber.execute(&format!("{subscribe} WITH (copy_data = false, disable_on_error)")).await?;
+
+    let changes = "DELETE FROM sharedview.facts; DELETE FROM sharedview.inferred;
+        UPDATE sharedview.judged SET timeline = NULL; INSERT INTO t VALUES (1)";
+    publisher.execute(changes).await?;
+    until(&subscriber, "SELECT EXISTS (TABLE t) OR NOT subenabled FROM pg_subscription").await?;
+    let client = subscriber.connect().await?;
+    assert_eq!(client.query("TABLE t", &[]).await?.len(), 1, "the subscription has stopped");
+
+    let keyless = "SELECT oid::regclass::text FROM pg_class WHERE relnamespace = 'sharedview'::regnamespace
+        AND relkind = 'r' AND relreplident = 'f'";
+    for table in client.query(keyless, &[]).await? {
+        let compare = format!("SELECT 1 FROM (TABLE {0} UNION TABLE {0}) rows", table.get::<_, &str>(0));
+        client.execute(&compare, &[]).await?;
+    }
+    Ok(())
+}
+
+async fn columns_with_no_equality_become_text_and_the_history_goes_on(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) = start(options, TABLE).await?;
+    follower.join("t").await?;
+    let mut identity = follower.stop(&postgres).await?;
+    for (written_by, is_copy) in [("pg_current_xact_id()::xid", false), ("'3'", true)] {
+        let earlier = format!(
+            "ALTER TABLE sharedview.judged ALTER snapshot TYPE pg_snapshot USING snapshot::pg_snapshot;
+            ALTER TABLE sharedview.inferred ALTER migration TYPE json USING migration::json;
+            ALTER TABLE sharedview.facts ALTER message TYPE json USING message::json;
+            UPDATE sharedview.judged SET written_by = {written_by};
+            COMMENT ON SCHEMA sharedview IS 'version 35, checksum 0'"
+        );
+        postgres.execute(&earlier).await?;
+        let upgraded = Follower::open(&postgres.url(), Catalog::default()).await?.stop(&postgres).await?;
+        assert_eq!(upgraded != identity, is_copy);
+        identity = upgraded;
+        let compare =
+            ["judged", "inferred", "facts"].map(|it| format!("SELECT DISTINCT * FROM sharedview.{it}"));
+        postgres.execute(&compare.join(";")).await?;
+    }
     Ok(())
 }

@@ -41,7 +41,7 @@ const UNCHECKED: &str = "it has yet to be checked";
 const WAITING: &str = "it waits for Postgres, the leader or a locked table";
 const LOWER_REVISION: &str = "the file in force has a higher `revision`";
 const KEPT_SHAPES: &str = "SELECT coalesce(json_agg(version), '[]') \
-    FROM @name@.facts, json_array_elements(message) version WHERE starts_with(history, 'shapes')";
+    FROM @name@.facts, json_array_elements(message::json) version WHERE history = 'shapes'";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
 
 pub fn load(path: &Path) -> Result<LoadedShapes> {

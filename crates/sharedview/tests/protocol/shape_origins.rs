@@ -7,7 +7,7 @@ use sv_testbed::{Engine, Postgres, eventually};
 
 use crate::TASKS;
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, refuses, tight, warns};
+use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, warns};
 use crate::shape_deploys::{cluster, container, drop_slots, first_rows, serves};
 use crate::shape_instructions::{recorded, single, successor};
 
@@ -135,6 +135,23 @@ async fn a_restart_with_the_file_of_other_nodes_leaves_the_former_fellows_in_dou
 }
 
 #[tokio::test]
+async fn a_restart_takes_back_a_file_that_a_canary_had_first() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let new = format!("pool = 'customers'{}", tight());
+    let (file, mut node) = container(&cluster, LOOSE).await?;
+    let _canary = container(&cluster, &new).await?;
+    recorded(&node, "own").await?;
+    for (shapes, recorded_text, expected) in [(&*new, "customers", &[1][..]), (LOOSE, "own", &[1, 2])] {
+        node.stop().await?;
+        fs::write(&file, shapes)?;
+        node.restart().await?;
+        assert_eq!(first_rows(&node).await?, expected);
+        recorded(&node, recorded_text).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_doubt() -> Result<()> {
     for new in [format!("# New{}", tight()), tight()] {
         let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
@@ -162,6 +179,33 @@ async fn a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_d
 }
 
 #[tokio::test]
+#[should_panic(expected = "the replaced file is served")]
+async fn known_issue_a_node_that_moves_with_a_new_file_no_longer_follows_its_fellows() {
+    let rows_of_first = async {
+        let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
+        let ((file, mut node), (_file, mut fellow)) =
+            (container(&before, &tight()).await?, container(&before, LOOSE).await?);
+        change(&node, &file, LOOSE)?;
+        for node in [&mut node, &mut fellow] {
+            recorded(node, "database").await?;
+            node.stop().await?;
+        }
+        let mut moved = Vec::new();
+        for (node, shapes) in [(&node, format!("# Second{LOOSE}")), (&fellow, format!("# Third{}", tight()))]
+        {
+            let (file, mut flags) = file_of(&shapes)?;
+            flags.data_dir = Some(node.data_dir());
+            let mut node = after.spawn_with("serve", flags)?;
+            node.wait_until_healthy().await?;
+            first_rows(&node).await?;
+            moved.push((file, node));
+        }
+        anyhow::Ok(rows(&moved[0].1, "mine").await.unwrap_or_default())
+    };
+    assert!(rows_of_first.await.unwrap() != [1, 2], "the replaced file is served");
+}
+
+#[tokio::test]
 async fn a_subscriber_follows_changes_of_the_shapes_and_keeps_the_last_for_a_move() -> Result<()> {
     let (old, file, engine) = single(&of_revision(1, LOOSE)).await?;
     let (new, _file, mut moved) = single(&of_revision(1, LOOSE)).await?;
@@ -183,7 +227,7 @@ async fn a_subscriber_follows_changes_of_the_shapes_and_keeps_the_last_for_a_mov
     let has_row = async || Ok(subscriber.query_one("SELECT FROM tasks WHERE id = 3", &[]).await?);
     eventually("the subscriber", PATIENCE, has_row).await?;
     new.execute("DROP SUBSCRIPTION s").await?;
-    assert_eq!(subscriber.query("SELECT FROM sharedview.facts", &[]).await?.len(), 2);
+    assert_eq!(subscriber.query("SELECT FROM sharedview.facts", &[]).await?.len(), 1);
     moved.restart().await?;
     refuses(&moved, "added, mine, retired").await
 }
