@@ -25,3 +25,7 @@ A change to the index itself, such as `REINDEX CONCURRENTLY` or a first `CLUSTER
 ## Tests
 
 `a_harmless_command_on_a_column_of_the_key_costs_no_refetch` and `nor_does_the_upgrade_from_versions_with_columns`, in `unique_keys.rs` of `postgres`. `nulls_that_come_and_go_in_one_transaction_are_noticed` passed before the fix too, and guards what the columns' versions were for.
+
+## Second reading
+
+Another model let nulls into a key's column for a while, in 24 ways on each of Postgres 15 and 18: with and without event triggers, with polling, with the engine up and down, and with a spare index. Each client was told to refetch. It did not try `NOT NULL … NOT VALID`.

@@ -19,3 +19,7 @@ The sort keys of a window that is ordered by an enum still get a new name at any
 ## Tests
 
 `a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch`, in the protocol tests.
+
+## Second reading
+
+Another model added labels at the end and in the middle by turns, with two columns of the enum and with the engine up and down. The groups agreed with Postgres, and only a label in the middle made them refetch. It did not mix releases, or use our client.

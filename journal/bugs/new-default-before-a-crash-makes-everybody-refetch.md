@@ -21,3 +21,7 @@ With `--poll-catalog`, a real doubt just before a crash still ends the history, 
 ## Tests
 
 `nor_does_one_before_a_crash`, in `unique_keys.rs` of `postgres`. An expected failure there shows what is left.
+
+## Second reading
+
+Another model read the fix with [that of the default](default-on-a-key-column-makes-clients-refetch.md), and ran no crash of its own.

@@ -23,3 +23,7 @@ Such a refusal takes a read of Postgres's catalog for each table. Requests share
 ## Tests
 
 `a_new_primary_key_comes_with_the_unique_keys_of_its_time`, in `migrations.rs` of `postgres`, and `a_query_that_needs_a_new_unique_index_is_served_at_once`, in the end-to-end tests.
+
+## Second reading
+
+Another model read the fix and found no fault. It ran no script of its own.

@@ -17,3 +17,7 @@ The trigger puts the clock in the list. We did not have the decoder pass over it
 ## Tests
 
 `a_migration_from_an_old_snapshot_does_not_stop_the_clock`, in `unseen.rs` of `postgres`.
+
+## Second reading
+
+Another model read the fix and found no fault. It ran no script of its own.

@@ -27,3 +27,7 @@ The rebuild still costs [one refetch](default-on-a-key-column-makes-clients-refe
 ## Tests
 
 `the_key_stays_when_its_index_is_rebuilt`, in `unique_keys.rs` of `postgres`. Our first version broke those commands for such tables, since they run without the engine's schema. A test of subscribers caught that.
+
+## Second reading
+
+Another model upgraded from `e2cbe868` and `37179653`, with and without event triggers. The key and its clients' rows stayed. The key also stayed through a rebuild and through `pg_dump` with a restore, and `uninstall` left no schema. It ran no subscriber.

@@ -26,8 +26,7 @@ A check of a large schema also reads `pg_index`. A table's clients refetch if it
 
 ## What is left
 
-- An index that is switched off and on, and then replaced, all between two checks, goes unnoticed. That takes an engine that is down or behind.
-- So does one that is switched off and on, and then marked for `CLUSTER` for the first time, which one transaction can do. An expected failure in `undone_edits.rs` shows it.
+- An index that is switched off and on, and then replaced, all between two checks, goes unnoticed. That takes an engine that is down or behind. An expected failure in `undone_edits.rs` shows it.
 - If it is switched off and on between two checks, the clients refetch but the table is not scanned. A duplicate that is left in it is then served.
 - An output function that has privileges of its own is exempt, since a repeated `GRANT` writes its row too. So is one whose owner has changed, until the table's next migration.
 
@@ -37,4 +36,4 @@ A check of a large schema also reads `pg_index`. A table's clients refetch if it
 
 ## Second reading
 
-Another model ran 34 kinds of maintenance of indexes, partitions and extensions on this build and on `e2cbe868`, with the engine up and down (`second-reading/maintenance-refetches-nothing`). The only new refetches were of one table, when its key's index was marked for `CLUSTER` or as the replica identity, and unmarked before the next check. That looks just like the edit, so we left it. The cost with thousands of partitions was not measured.
+Another model ran 34 kinds of maintenance of indexes, partitions and extensions on this build and on `e2cbe868`, with the engine up and down (`second-reading/maintenance-refetches-nothing`). The only new refetches were of one table, when its key's index was marked for `CLUSTER` or as the replica identity, and unmarked before the next check. That looks just like the edit, so we left it. A first mark [could also hide the edit](load-and-first-cluster.md), which is fixed. The cost with thousands of partitions was not measured.

@@ -17,3 +17,7 @@ The larger window chooses its paths as a resume does, and so stays on the smalle
 ## Tests
 
 `a_window_grows_from_before_a_revision`, in the end-to-end tests. Its first version had a query whose paths the revision did not change, and so waited in vain.
+
+## Second reading
+
+Another model read the fix and found no fault. It ran no script of its own.

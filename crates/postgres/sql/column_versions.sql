@@ -5,14 +5,25 @@
 -- The slot may pass a write before the monitor has remembered it, so the check notes its writer. A standby can
 -- have the slot's position and lack that note, so what is remembered holds only on its `timeline`, unless the row is unchanged.
 
--- The places in these pages of pg_attribute that hold a version of a row, with the place of its visible version.
-CREATE OR REPLACE FUNCTION @name@.attribute_versions(pages_of tid[], OUT place tid, OUT latest tid) RETURNS SETOF record
+-- The places in these pages of a catalog that hold a version of a row, with the place of its visible version.
+CREATE OR REPLACE FUNCTION @name@.catalog_versions(catalog text, pages_of tid[], OUT place tid, OUT latest tid) RETURNS SETOF record
 LANGUAGE sql AS $$
-  SELECT place, currtid2('pg_catalog.pg_attribute', place)
+  SELECT place, currtid2('pg_catalog.' || catalog, place)
     FROM (SELECT DISTINCT (known::text::point)[0]::int8 AS page FROM unnest(pages_of) known) pages,
       generate_series(1, current_setting('block_size')::int / 28) item, CAST(format('(%s,%s)', page, item) AS tid) place
     -- A vacuum may have cut the page off the file.
-    WHERE page < (SELECT pg_relation_size('pg_attribute') / current_setting('block_size')::int)
+    WHERE page < (SELECT pg_relation_size('pg_catalog.' || catalog) / current_setting('block_size')::int)
+$$;
+
+CREATE OR REPLACE FUNCTION @name@.attribute_versions(pages_of tid[], OUT place tid, OUT latest tid) RETURNS SETOF record
+LANGUAGE sql AS $$
+  SELECT * FROM @name@.catalog_versions('pg_attribute', pages_of)
+$$;
+
+-- A place in each page of the catalog, or NULL if it is too large to search.
+CREATE OR REPLACE FUNCTION @name@.all_pages(catalog text) RETURNS tid[] LANGUAGE sql AS $$
+  SELECT ARRAY(SELECT format('(%s,1)', page)::tid FROM generate_series(0, pages) page)
+    FROM (SELECT pg_relation_size('pg_catalog.' || catalog) / current_setting('block_size')::int) size(pages) WHERE pages <= 128
 $$;
 
 -- A version that is not in the page of the one before it has an index entry of its own.
@@ -112,9 +123,8 @@ END $$;
 -- The row's visible version, once for each of its older ones, for every row of pg_attribute. It is NULL if that catalog is too
 -- large to search.
 CREATE OR REPLACE FUNCTION @name@.all_replaced_attributes() RETURNS tid[] LANGUAGE sql AS $$
-  SELECT ARRAY(SELECT latest FROM @name@.attribute_versions(ARRAY(SELECT format('(%s,1)', page)::tid FROM generate_series(0, pages) page))
-      WHERE place <> latest)
-    FROM (SELECT pg_relation_size('pg_attribute') / current_setting('block_size')::int) size(pages) WHERE pages <= 128
+  SELECT ARRAY(SELECT latest FROM @name@.attribute_versions(pages) WHERE place <> latest)
+    FROM @name@.all_pages('pg_attribute') pages WHERE pages IS NOT NULL
 $$;
 
 -- Whether others may have written one of those rows more than once. A change and its undoing leave two versions more than a

@@ -240,26 +240,53 @@ BEGIN
       AND (indisprimary OR (SELECT top.indisprimary FROM pg_index top WHERE top.indexrelid = pg_partition_root(i.indexrelid)));
 END $$;
 
--- In a root's own row, its `enforcing_indexes` at the last check.
+-- In a root's own row, its `enforcing_indexes` at the last check, each with the places of its row and of older versions nearby.
 ALTER TABLE @name@.watched ADD IF NOT EXISTS key_indexes jsonb;
 
+-- Whether one of these rows of pg_index, whose flags have changed, may have been switched off and on as well. That leaves two more
+-- versions, as in column_versions.sql. If Postgres has removed one of the `others`, a new version may have the place of any.
+CREATE OR REPLACE FUNCTION @name@.has_hidden_index_version(rewritten jsonb) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+  pages tid[] := @name@.all_pages('pg_index');
+  index_rows tid[] := ARRAY(SELECT visible FROM jsonb_to_recordset(rewritten) known(visible tid));
+BEGIN
+  IF pages IS NULL OR EXISTS (WITH replaced AS MATERIALIZED (SELECT latest, array_agg(place) AS places
+        FROM @name@.catalog_versions('pg_index', pages) WHERE place <> latest GROUP BY latest)
+      SELECT FROM jsonb_to_recordset(rewritten) known(visible tid, place tid, others tid[]) JOIN replaced ON latest = visible
+        WHERE cardinality(array_remove(places, place)) - CASE WHEN others <@ places THEN cardinality(others) ELSE 0 END >= 2) THEN
+    RETURN true;
+  END IF;
+  -- If a row has been written again meanwhile, its versions have led elsewhere.
+  RETURN EXISTS (SELECT FROM unnest(index_rows) visible WHERE currtid2('pg_catalog.pg_index', visible) <> visible);
+END $$;
+
 -- For the check. Returns those of the tables whose key may have gone unenforced since the last one: an index is off, or was, or
--- its row has been written and says the same. A table that is seen with an index off is scanned at its next join.
+-- its row has been written more often than its flags explain. A table that is seen with an index off is scanned at its next join.
 CREATE OR REPLACE FUNCTION @name@.find_unenforced_keys(roots oid[]) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   parent oid;
   earlier jsonb;
+  is_unenforced bool;
+  rewritten jsonb;
 BEGIN
   FOREACH parent IN ARRAY roots LOOP
     -- The concatenation decompresses the value once, and not for each partition.
     earlier := (SELECT key_indexes || '{}' FROM @name@.watched WHERE root = parent AND object = parent);
-    RETURN QUERY WITH now AS MATERIALIZED (
-        SELECT *, earlier -> key_index::text AS old FROM @name@.enforcing_indexes(@name@.members(parent))
+    WITH now AS MATERIALIZED (
+        SELECT *, (old ->> 2, old ->> 3) = (made::text, visible::text) AS is_known FROM (SELECT *, earlier -> key_index::text AS old,
+          (SELECT ctid FROM pg_index WHERE indexrelid = key_index) AS visible FROM @name@.enforcing_indexes(@name@.members(parent)) OFFSET 0) indexes
+      ), replaced AS MATERIALIZED (SELECT jsonb_object_agg(latest::text, places) AS others FROM (SELECT latest, array_agg(place) AS places
+        FROM @name@.catalog_versions('pg_index', ARRAY(SELECT visible FROM now WHERE is_known IS NOT TRUE)) WHERE place <> latest GROUP BY latest) nearby
       ), remembered AS (
-        UPDATE @name@.watched SET key_indexes = (SELECT jsonb_object_agg(key_index, jsonb_build_array(is_on, flags, made::text)) FROM now)
+        UPDATE @name@.watched SET key_indexes = (SELECT jsonb_object_agg(key_index, CASE WHEN is_known THEN old
+            ELSE jsonb_build_array(is_on, flags, made::text, visible, others -> visible::text) END) FROM now, replaced)
           WHERE root = parent AND object = parent
       ), unchecked AS (
         INSERT INTO @name@.unchecked_writes SELECT relation, pg_current_xact_id() FROM now WHERE NOT is_on)
-    SELECT parent FROM now WHERE NOT is_on OR NOT (old ->> 0)::bool OR old ->> 1 = flags AND old ->> 2 <> made::text LIMIT 1;
+    SELECT bool_or(NOT is_on OR NOT (old ->> 0)::bool OR old ->> 1 = flags AND old ->> 2 <> made::text),
+        jsonb_agg(jsonb_build_object('visible', visible, 'place', old -> 3, 'others', old -> 4)) FILTER (WHERE old ->> 1 <> flags)
+      INTO is_unenforced, rewritten FROM now;
+    IF rewritten IS NOT NULL AND is_unenforced IS NOT TRUE THEN is_unenforced := @name@.has_hidden_index_version(rewritten); END IF;
+    IF is_unenforced THEN RETURN NEXT parent; END IF;
   END LOOP;
 END $$;

@@ -8,11 +8,17 @@ use crate::follower::{Follower, ROLES, Role, is_end_of_history, name, set_up, st
 
 on_each_version!(
     no_duplicate_is_passed_on_while_a_primary_keys_index_is_off,
+    a_first_mark_for_cluster_hides_no_load_with_the_index_off,
     an_output_function_that_is_put_back_is_noticed
 );
 
 fn switch(table: &str, is_on: bool) -> String {
     format!("UPDATE pg_index SET indisready = {is_on} WHERE indrelid = '{table}'::regclass")
+}
+
+fn undone_load(table: &str) -> String {
+    let (off, on) = (switch(table, false), switch(table, true));
+    format!("{off}; INSERT INTO {table} VALUES (1, 2); DELETE FROM {table} WHERE n + 0 = 2; {on}")
 }
 
 async fn no_duplicate_is_passed_on_while_a_primary_keys_index_is_off(options: PostgresOptions) -> Result<()> {
@@ -47,6 +53,33 @@ async fn load_in_bulk(options: PostgresOptions, role: Role) -> Result<()> {
             postgres.execute(remedy).await?;
         }
         follower.join(table).await?;
+    }
+    Ok(())
+}
+
+async fn a_first_mark_for_cluster_hides_no_load_with_the_index_off(options: PostgresOptions) -> Result<()> {
+    futures::future::try_join_all(ROLES.map(|role| load_and_cluster(options.clone(), role))).await.map(drop)
+}
+
+async fn load_and_cluster(options: PostgresOptions, role: Role) -> Result<()> {
+    let postgres = Postgres::start_with(options).await?;
+    // A concurrent rebuild leaves older versions of the index's row, which are no sign of a load.
+    let cases = [
+        ("loaded", "CREATE INDEX ON # (n)", true),
+        ("rebuilt", "REINDEX TABLE CONCURRENTLY #", false),
+        ("rebuilt_and_loaded", "REINDEX TABLE CONCURRENTLY #", true),
+    ];
+    let create = "CREATE TABLE # (id int PRIMARY KEY, n int); INSERT INTO # VALUES (1, 1);";
+    let tables = cases.map(|(table, ..)| create.replace('#', table)).concat();
+    let mut follower = Follower::open(&set_up(&postgres, role, &tables).await?, Catalog::default()).await?;
+    for (table, command, is_loaded) in cases {
+        follower.join(table).await?;
+        postgres.execute(&command.replace('#', table)).await?;
+        follower.news().await?;
+        let load = if is_loaded { undone_load(table) } else { String::new() };
+        postgres.execute(&format!("{load}; CLUSTER {table} USING {table}_pkey")).await?;
+        let news = follower.news().await?;
+        assert_eq!(news.first().map(String::as_str), is_loaded.then_some("left"), "{role:?}, {table}");
     }
     Ok(())
 }
@@ -95,14 +128,17 @@ async fn known_issue_a_mark_for_cluster_that_is_taken_back_costs_no_refetch() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "the duplicate was passed on")]
-async fn known_issue_a_first_mark_for_cluster_hides_no_load_with_the_index_off() {
-    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
-    let (postgres, mut follower) = start(PostgresOptions::default(), schema).await.unwrap();
-    follower.join("t").await.unwrap();
-    postgres.execute("CREATE INDEX ON t (n)").await.unwrap();
-    follower.news().await.unwrap();
-    let (off, on) = (switch("t", false), switch("t", true));
-    let load = "INSERT INTO t VALUES (1, 2); DELETE FROM t WHERE n + 0 = 2";
-    postgres.execute(&format!("{off}; {load}; {on}; CLUSTER t USING t_pkey")).await.unwrap();
-    assert_eq!(follower.news().await.unwrap()[0], "left", "the duplicate was passed on");
+async fn known_issue_an_index_that_is_replaced_during_an_outage_hides_no_load_with_it_off() {
+    let news = async {
+        let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
+        let (postgres, mut follower) = start(PostgresOptions::default(), schema).await?;
+        follower.join("t").await?;
+        follower.acknowledge(&postgres, follower.position).await?;
+        let catalog = follower.catalog.clone();
+        follower.stop(&postgres).await?;
+        postgres.execute(&undone_load("t")).await?;
+        postgres.execute("REINDEX TABLE CONCURRENTLY t").await?;
+        Follower::open(&postgres.url(), catalog).await?.news().await
+    };
+    assert_eq!(news.await.unwrap()[0], "left", "the duplicate was passed on");
 }
