@@ -27,3 +27,7 @@ One more commit a second, or for each 16 MB, while a subscriber's backlog is rea
 `the_slot_moves_while_a_backlog_of_replicated_transactions_is_read` and the two tests after it, in `subscribers.rs` of `ingest`, and `a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it` in `postgres`. The tests of `ingest` passed while the script still failed, since the answer of the SQL that stores the hash was not JSON.
 
 In a backlog of 392 MB, we killed a real engine ten times just after the slot had moved, and crashed Postgres after five of those. The epoch went on.
+
+## Second reading
+
+Another model copied Postgres while the slot was in the middle of a backlog, and later restored the copy, which went on with other transactions. The client refetched and was right. A restart with no restore cost no refetch. It tried no promotion.

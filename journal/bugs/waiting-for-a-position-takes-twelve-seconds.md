@@ -25,3 +25,7 @@ The flush takes up to a second, and then up to `wal_writer_delay`, which is 200 
 ## Tests
 
 `the_stream_passes_what_an_open_transaction_has_left_unflushed`, in `stalls.rs` of `postgres`.
+
+## Second reading
+
+Another model counted the transactions in 30 idle seconds: 3 before the fix and 4 after it. The commit is itself unflushed for a while, so with `wal_writer_delay` at 2 s there were 6, and with 10 s and `synchronous_commit = off` there were 16.
