@@ -83,7 +83,7 @@ All of `tests/clients/package*.mjs` and `channel*.mjs` were deleted, with their 
 | `package-restarts.mjs`, `package-pglite.mjs`: a store that is closed between pages or transactions, or is busy at a refetch | Rule 4. The simulation and `live/faults.test.ts` reopen at random moments, and `saving.test.ts` has a busy store. |
 | `package-subsets.mjs`, `package-rereads.mjs` | No meaning, since the client loads no subsets. A page that a refetch overtakes is rule 2. |
 
-Thirteen of those stories were known issues that were expected to fail. Twelve were in `attach`, `fetchClient` or `refetchUnfinished`, or in using the package without them. The other showed Electric's client keeping a subset from before a refetch. That is still so, and is now [a risk of `--electric-subsets`](design/subsets.md), with no test of its own.
+Thirteen of those stories were known issues that were expected to fail. Twelve were in `attach`, `fetchClient` or `refetchUnfinished`, or in using the package without them. The other showed Electric's client keeping a subset from before a refetch. That is still so, and is now [a risk of `--electric-subsets`](design/subsets.md), with an expected failure in `electric-subsets.test.ts`.
 
 Readers of the old package had also written nine scripts, which are not in the repository:
 
@@ -93,7 +93,7 @@ Readers of the old package had also written nine scripts, which are not in the r
 | A channel over its limit stalls every shape | "one query too many is refused alone" |
 | A checkpoint goes back on a node that lags | "a resume names the last checkpoint", and the simulation, whose nodes lag |
 | A large row never passes a slow link | "a frame that takes longer than a heartbeat arrives" |
-| A huge transaction is dropped in silence | "a response that no string can hold is a refetch". No test sends 512 MiB over a channel. |
+| A huge transaction is dropped in silence | "a response that no string can hold is a refetch", and "a transaction that no string can hold arrives whole" |
 | An aborted stream silences checkpoints | "a query that is closed holds nothing up" |
 | A checkpoint is announced while a shape is left behind | Every judged checkpoint, and "one query that keeps ending" |
 | A checkpoint is announced before an SSE stream has it, or while a subset is ahead of it | No meaning. Those were Electric's event streams and subsets. |

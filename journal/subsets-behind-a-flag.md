@@ -25,7 +25,7 @@ goes to `error` with our message, and stays there through changes, killed nodes 
 
 **A wrong guess:** we expected progressive mode to recover once its full sync had ended, and first wrote the test that way. Its query stays failed too. So the changelog names both modes.
 
-The expected failures for these races are kept, renamed from `known_issue_` to `risk_`. The one for a refetch that overtakes a reply ran on the old package's scripted node, and went with it.
+The expected failures for these races are kept, and were for a while named `risk_`. The one for a refetch that overtakes a reply ran on the old package's scripted node, and went with it, until [it was restored](eased-tests.md).
 Tests, the benchmark and the fault campaign that ask for subsets pass the flag, and are otherwise unchanged. The ecosystem tests now run without it.
 
 ## `pglite-sync`

@@ -17,7 +17,7 @@ These are races inside Electric's client, and no node can tell that one has happ
 | [The client keeps rows from before a refetch.](../bugs/provisional-mark-dropped-early.md#reading-of-the-hash) | The refetch comes while a reply is on its way, and the stream was paused and resumed during a listener. |
 | [A progressive query fails with a duplicate key.](../bugs/progressive-duplicate-key.md) | Two subsets overlap, a row changes between them, and one was sent before the first page of the first sync had come, or while the stream was catching up after the last. |
 
-The tests whose names begin with `risk_` show all but the third. [The rules have lesser limits too](#what-the-rules-do-not-give).
+The tests whose names begin with `known_issue_`, in `start.rs` and `provisional.rs`, show all but the third, which is in `electric-subsets.test.ts`. [The rules have lesser limits too](#what-the-rules-do-not-give).
 
 ## How they are answered
 

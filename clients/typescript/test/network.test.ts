@@ -70,6 +70,9 @@ story("one query too many is refused alone", async (world) => {
   linkOf(world).cut()
   await world.run(400)
   await assert.rejects(queries.pop()!.ready, /at most 1,000/)
+  world.write()
+  await world.run(200)
+  assert.equal(world.client.position, BigInt(world.database.head))
   assert(queries.every(({ status }) => status === "live"))
 })
 

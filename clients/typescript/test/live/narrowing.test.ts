@@ -48,6 +48,18 @@ test("a small query opens on the channel, and a window grows by its new rows alo
   await assert.rejects(client.query("titles", { where: "rank = 1" }).ready, /does not exist/)
 })
 
+test("a window of several pages is sent each row once, as it opens and as it grows", async (t) => {
+  const { client, seen } = connect(t, false)
+  await client.query("boards").ready
+  seen.rows = 0
+  const list = client.query("cards", { where: "rank > $1", values: [100], orderBy: "rank DESC", limit: 50 })
+  await list.ready
+  assert.equal(seen.rows, 50)
+  await list.grow(80)
+  assert.equal(seen.rows, 80)
+  assert.equal(ids(list.rows), await idsOf("AND rank > 100 ORDER BY rank DESC LIMIT 80"))
+})
+
 for (const [version, db] of Object.entries(tanstacks)) {
   test(`an on-demand collection has the rows that its live queries ask for, in ${version}`, async (t) => {
     const { client, seen } = connect(t, false)

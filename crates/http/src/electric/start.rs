@@ -215,7 +215,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a start is later than some rows")]
-    fn risk_another_stream_can_put_an_earlier_expired_handle_back() {
+    fn known_issue_another_stream_can_put_an_earlier_expired_handle_back() {
         assert!((0..100_000).all(|seed| run(seed, 2, 0, true)), "a start is later than some rows");
     }
 }

@@ -159,7 +159,7 @@ async fn a_stream_is_told_that_changes_are_due_only_if_they_are() {
 /// Each of its replies has a handle, so the second replaces all that the first left in the client.
 #[tokio::test]
 #[should_panic(expected = "the first subset's row missed a change")]
-async fn risk_a_late_response_moves_a_client_that_names_no_expired_handle_past_a_subsets_rows() {
+async fn known_issue_a_late_response_moves_a_client_that_names_no_expired_handle_past_a_subsets_rows() {
     let world = World::new(TASKS, &[]).await;
     assert_a_late_response_is_repeated(&world, CHANGES, answered(&world, CHANGES).await, "").await;
 }
@@ -185,7 +185,7 @@ async fn a_client_that_may_load_subsets_is_told_not_to_fetch_pages_ahead() {
 /// Such a client may not know to keep its handle when a reply has none, so every reply must mark it.
 #[tokio::test]
 #[should_panic(expected = "a subset that was read at the offset made it provisional")]
-async fn risk_every_subset_is_provisional_for_a_client_that_names_no_expired_handle() {
+async fn known_issue_every_subset_is_provisional_for_a_client_that_names_no_expired_handle() {
     let world = World::new(TASKS, &[]).await;
     let live = world.shape(&format!("{CHANGES}&{}", subset(&world).await.place())).await;
     let reply = world.shape(&format!("{CHANGES}&{}&subset__where=id=1", live.place())).await;
@@ -224,7 +224,7 @@ async fn assert_agreement(world: &World, shape: &str, place: &str, second_filter
 
 #[tokio::test]
 #[should_panic(expected = "two subsets disagree about a row")]
-async fn risk_subsets_before_the_first_page_disagree() {
+async fn known_issue_subsets_before_the_first_page_disagree() {
     assert_agreement(&World::new(CARDS, &[]).await, "table=cards", "offset=-1", "id=297").await;
 }
 

@@ -296,6 +296,24 @@ async fn a_refetch_is_judged_by_when_the_client_was_given_its_place() -> Result<
 }
 
 #[tokio::test]
+async fn a_client_that_has_caught_up_past_a_lost_history_needs_none_of_it() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let history = history(&postgres).await?;
+    let (at, last) = (history.began_at, &history.transactions[COMMITS - 1]);
+    let headers = json!({"operation": "update", "lsn": last.position.to_string(), "txids": [last.xid]});
+    let mut update = row(1, COMMITS);
+    (update["headers"], update["old_value"]) = (headers, json!({"title": (COMMITS - 1).to_string()}));
+    let page = vec![(history.ended_at, Event::Messages(json!([update]).to_string()))];
+    let events =
+        [first_sync(at, &history, COMMITS - 1), page, refetch(history.ended_at, "retention")].concat();
+    for (until, expected) in [(last.committed_at, &[][..]), (at, &[Kind::NeedlessRefetch])] {
+        let loss = Disturbance { refetches: Refetches::Retention, ..failure(at, until) };
+        assert_eq!(kinds(&postgres, &record(&[&history], events.clone(), vec![loss])).await?, expected);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_400_is_judged_in_the_history_of_its_moment() -> Result<()> {
     let (postgres, query) = (Postgres::start().await?, Query::new("app.tickets", "title = 'a'"));
     let source = postgres.connect().await?;

@@ -242,6 +242,16 @@ async fn clients_are_compared_with_each_other() -> Result<()> {
         assert_eq!(kinds(&postgres, &both).await?, expected);
     }
 
+    // Signed clients have seals of their own, and one order if the rest of their handles is the same.
+    for (paths, expected) in [("A", &[Kind::Unrepeatable][..]), ("Q", &[])] {
+        let mut both = with_second_client(&deliveries);
+        for (name, paths, seal) in [("one", "A", "B"), ("two", paths, "C")] {
+            let handle = format!("Aw{}{paths}{}", "A".repeat(79), seal.repeat(32));
+            both.clients.get_mut(name).unwrap().insert(2, (history.began_at, Event::Joined(handle)));
+        }
+        assert_eq!(kinds(&postgres, &both).await?, expected);
+    }
+
     // The second client's first sync is at the start, though it asked after the first had reached the end.
     let mut both = with_second_client(&right_answer(&history));
     for (name, delay) in [("one", 0), ("two", 1)] {

@@ -155,7 +155,6 @@ impl Workload {
     pub fn client(nodes: &Nodes, query: &Query, user: u32) -> Client {
         let transport = if user.is_multiple_of(3) { Transport::LongPoll } else { Transport::Sse };
         let client = nodes.client(query, transport).accepting_gzip(user % 7 < 4);
-        // Only clients that share a handle can be compared with each other, so most are not signed.
         if user % 4 == 3 { client.signed() } else { client }
     }
 

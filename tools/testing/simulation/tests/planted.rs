@@ -3,8 +3,8 @@
 use sv_simulation::planted::{Bug, bugs};
 use sv_simulation::round;
 
-/// The rarest bug that is hunted here. It has a hundred times the seeds that it needs.
-const RARITY: u64 = 3;
+/// The rarest bug that is hunted here. It has thirty times the seeds that it needs.
+const RARITY: u64 = 10;
 const SEEDS: u64 = 300;
 
 #[test]

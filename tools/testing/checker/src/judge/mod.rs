@@ -23,7 +23,7 @@ use anyhow::{Context, Result, bail, ensure};
 use self::held::Held;
 use self::refetches::{Place, Spent};
 pub use self::report::{Kind, Report, Violation};
-use self::stream::{Message, Stream, Verdict, require};
+use self::stream::{Message, Stream, Verdict, require, unsealed};
 use self::subsets::Results;
 use self::timing::calm_time;
 use crate::oracle::{self, Step};
@@ -381,7 +381,7 @@ impl<'a> Reading<'a> {
                 self.report.responses += 1;
                 self.report.gzipped += usize::from(exchange.headers.contains_key("content-encoding"));
                 let (old, new) = (exchange.handle.as_ref(), exchange.headers.get("electric-handle"));
-                stream.handle = new.map_or("", String::as_str).into();
+                stream.handle = unsealed(new.map_or("", String::as_str));
                 self.report.new_handles += usize::from(exchange.status == 200 && old.is_some() && old != new);
                 let up_to_date = match events.get(1) {
                     Some((_, Event::Messages(json))) if !exchange.live => {
@@ -393,7 +393,7 @@ impl<'a> Reading<'a> {
             }
             Event::NewHandle(handle) => {
                 self.report.new_handles += 1;
-                stream.handle = handle.as_str().into();
+                stream.handle = unsealed(handle);
             }
             Event::Subset { exchange, reply, is_adopted, .. } if exchange.status == 200 => {
                 self.report.subsets += 1;

@@ -34,10 +34,11 @@ impl Place {
         // A client of subsets takes its start from the previous 409, however long its first subset then takes.
         let has_subsets = session.iter().any(|(_, it)| matches!(it, Event::Subset { is_adopted: true, .. }));
         let start = if has_subsets { began_at } else { session[0].0 };
+        let last_commit = reading.received.last().map(|(_, step)| step.committed_at);
         let since = match reason_of(session) {
-            _ if is_slow => reading.received.last().map(|(_, step)| step.committed_at),
-            // One that is catching up page by page still needs the history from where it was last up to date.
-            Some("retention") => last(&|json| json.contains(r#""control":"up-to-date""#)),
+            _ if is_slow => last_commit,
+            // One that is catching up page by page still needs the history from as far as it has come.
+            Some("retention") => last(&|json| json.contains(r#""control":"up-to-date""#)).max(last_commit),
             _ => heard_at,
         };
         Self { since: since.unwrap_or(start), heard_at: heard_at.unwrap_or(session[0].0) }

@@ -91,7 +91,7 @@ pub(super) struct Stream<'a> {
     pub expected: Expected<'a>,
     pub states: usize,
     pub changes: usize,
-    /// The handle of the response that is being read.
+    /// The [`unsealed`] handle of the response that is being read.
     pub handle: Arc<str>,
     /// Whether the next messages may be partly in the order of an earlier handle.
     is_changing_over: bool,
@@ -137,8 +137,9 @@ impl<'a> Stream<'a> {
 
     /// A channel changes over to another handle between any two transactions, and says so at a later checkpoint.
     pub fn join(&mut self, handle: &str) {
-        self.is_changing_over = *self.handle != *handle;
-        self.handle = handle.into();
+        let handle = unsealed(handle);
+        self.is_changing_over = self.handle != handle;
+        self.handle = handle;
     }
 
     /// Notes that the client has gone on from a subset's reply.
@@ -327,6 +328,13 @@ impl<'a> Stream<'a> {
         );
         Ok(())
     }
+}
+
+/// A handle without its seal, which is each signed client's own and has no bearing on the order of its messages.
+pub(super) fn unsealed(handle: &str) -> Arc<str> {
+    const PLAIN_CHARACTERS: usize = 82;
+    let sealed = handle.split('.').next().unwrap_or_default().trim_end_matches("-upserts");
+    [sealed.get(..PLAIN_CHARACTERS).unwrap_or(sealed), &handle[sealed.len()..]].concat().into()
 }
 
 fn parse(lsn: &Option<String>) -> Result<Position, (Kind, String)> {
