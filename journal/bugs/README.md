@@ -256,6 +256,8 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A card that was moved during a search was in no column](card-moved-during-a-search-is-in-no-column.md)
 - [A check of the token spent a refresh token twice](check-of-the-token-spends-a-refresh-token-twice.md)
 - [A client stayed shut out of PGlite](client-stays-shut-out-of-pglite.md)
+- [A subscriber that began from a full copy stopped for ever](copied-subscriber-stops.md)
+- [A count by an enum ignored a guess that emptied its only group](count-by-an-enum-ignores-a-guess.md)
 - [A column of the demo ended at 1,000 cards](demo-column-ends-at-a-thousand-cards.md)
 - [The demo hid the failures of its API](demo-hides-failures-of-its-api.md)
 - [The demo lost an edited title](demo-loses-an-edited-title.md)
@@ -276,6 +278,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A guess shifted a local time](guess-shifts-a-local-time.md)
 - [A handler's own COMMIT ended the write's transaction](handlers-commit-ends-the-writes-transaction.md)
 - [A handler's error was misjudged](handlers-error-is-misjudged.md)
+- [A handler's ROLLBACK undid another of its transactions, or hid its refusal](handlers-rollback-undoes-another-transaction.md)
 - [A held checkpoint confirmed the former organization's rows](held-checkpoint-confirms-the-former-organization.md)
 - [An idle serve node took the busy ones out of the load balancer](idle-node-fails-the-busy-ones.md)
 - [The orders of idle private followers had new queries refused](idle-private-orders-refuse-new-queries.md)
@@ -289,9 +292,11 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A kill during a large import makes everybody refetch (open)](kills-during-an-import.md)
 - [Large numbers in JSON are rounded](large-numbers-in-json-are-rounded.md)
 - [A label at the end of an enum made its groups refetch](last-label-makes-groups-refetch.md)
+- [A first `CLUSTER` hid a load with the key's index off](load-and-first-cluster.md)
 - [A seventeenth pool made the cluster forget the first](many-files-in-one-cluster.md)
 - [A mark for `CLUSTER` that is taken back costs a refetch (open)](mark-for-cluster-that-is-taken-back-costs-a-refetch.md)
 - [A subscriber lost the shapes in force, or stopped at their next change](move-by-logical-replication-loses-the-shapes.md)
+- [A node that moves with a new file no longer follows its fellows](node-that-moves-with-a-new-file-leaves-its-fellows.md)
 - [A tab of the earlier build overtakes a new tab's writes](old-tab-overtakes-a-new-tabs-write.md)
 - [One locked table hides a revocation from PGlite](one-locked-table-hides-a-revocation-from-pglite.md)
 - [One odd text ended a count by text](one-odd-text-ends-a-count-by-text.md)
@@ -308,6 +313,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A write of `e2cbe868` went with any token that is no JWT](released-write-goes-with-any-opaque-token.md)
 - [A renewed opaque token erased the saved rows in an outage](renewed-token-erases-saved-rows-in-an-outage.md)
 - [A returning user's new stream of subsets was told to refetch](returning-users-first-subset-refetches.md)
+- [After a canary, a rollback by restarts ended in 503s](rollback-after-a-canary-is-refused.md)
 - [A second tab on PGlite lost saved writes](second-tab-on-pglite-loses-saved-writes.md)
 - [A server's rows outlasted a change of `user`](server-rendered-rows-outlast-a-change-of-user.md)
 - [SIGHUP killed a node that takes no clients](sighup-kills-a-node-that-takes-no-clients.md)

@@ -14,11 +14,10 @@ const SHOWN_KEYS: usize = 5;
 pub type Partitions = BTreeMap<TableName, Vec<String>>;
 
 /// Postgres cannot index a partitioned table concurrently, but adopts the indexes that its partitions have.
-fn create_index(table: &TableName, key: &str, partitions: &Partitions) -> String {
+fn create_index(table: &TableName, key: &str, partitions: &Partitions) -> Vec<String> {
     let concurrently = |table: &dyn Display| format!("CREATE INDEX CONCURRENTLY ON {table} {key};");
-    let Some(partitions) = partitions.get(table) else { return concurrently(table) };
-    let each = String::from_iter(partitions.iter().map(|it| concurrently(it) + " "));
-    format!("{each}CREATE INDEX ON {table} {key};")
+    let Some(partitions) = partitions.get(table) else { return vec![concurrently(table)] };
+    partitions.iter().map(|it| concurrently(it)).chain([format!("CREATE INDEX ON {table} {key};")]).collect()
 }
 
 impl Plan {
@@ -67,6 +66,7 @@ impl Plan {
     }
 
     /// `CREATE INDEX` for each key that the query could be read by, and for which the planner knows of no index.
+    /// They are sorted, which puts the concurrent ones first.
     pub fn missing_indexes(&self, partitions: &Partitions) -> Vec<String> {
         let mut statements = BTreeSet::new();
         for (select, table) in self.selects.iter().zip(&self.tables) {
@@ -82,13 +82,13 @@ impl Plan {
                     let keys = gin.map_or(names(table, &index.by), |part| {
                         format!("USING gin {}", names(table, &KeySpec(vec![part.clone()])))
                     });
-                    statements.insert(create_index(&table.name, &keys, partitions));
+                    statements.extend(create_index(&table.name, &keys, partitions));
                 }
             }
         }
         for column in self.selects[Plan::OUTER].time_columns().filter(|it| !it.is_indexed) {
             let key = names(&self.table, &KeySpec(vec![(column.slot, KeyForm::Verbatim)]));
-            statements.insert(create_index(&self.table.name, &key, partitions));
+            statements.extend(create_index(&self.table.name, &key, partitions));
         }
         statements.into_iter().collect()
     }

@@ -112,6 +112,9 @@ async fn postgres_accepts_the_indexes_that_are_suggested_for_a_partitioned_table
     };
     let statements = suggested(&["explain", "--shape", "it"]);
     assert_eq!((statements.len(), &statements), (3, &suggested(&["shapes", "check"])));
+    // Postgres would take a line with several of them for one transaction.
+    let said = with_file(&postgres, shapes, &["explain", "--shape", "it"]).1;
+    assert!(said.lines().all(|line| line.matches("CREATE").count() <= 1), "{said}");
     for statement in statements {
         postgres.execute(&statement).await.unwrap();
     }
