@@ -262,6 +262,16 @@ impl CatchUps {
         });
     }
 
+    /// Has a cohort locate its moves once more, now that a group is known to be refused. Returns false if that cannot help.
+    pub fn go_round_refusal(&mut self, worker: &mut Worker, id: CohortId) -> bool {
+        let may_help = self.running.get(id).is_some_and(|(_, cohort)| cohort.may_go_round_refusal());
+        if may_help {
+            let mark = |member| Member { has_met_refusal: true, ..member };
+            self.end(worker, id, |_, members| vec![members.into_iter().map(mark).collect()]);
+        }
+        may_help
+    }
+
     /// Sends a cohort's members to the back of the queue of those who gave way. It refuses those who fell behind longer
     /// ago than `patience`.
     pub fn give_way(&mut self, worker: &mut Worker, id: CohortId, patience: Duration) {

@@ -187,7 +187,22 @@ impl Cohort {
         Asker { task: self.task, priority: self.priority, subscription }
     }
 
-    /// Returns true once the page has been given to every member that it reaches.
+    /// Whether the page is to begin again with all the memory that a cohort can have. It has had to drop moved rows, and
+    /// would have to read on to the end all the same, as would each page after it.
+    fn needs_room(&self, Reading { stage, end, .. }: &Reading) -> bool {
+        matches!(stage, Stage::MovedRows { moved, .. } if moved.end() < end && moved.mixes_transactions())
+            && self.start.cursor().is_none()
+            && page_size::can_grow(self.pages)
+    }
+
+    /// Whether its members are to try again after the store has refused its read, since their own groups may do instead.
+    pub fn may_go_round_refusal(&self) -> bool {
+        let stage = self.reading.as_ref().map(|reading| &reading.stage);
+        matches!(stage, Some(Stage::MovedRows { moved, .. }) if moved.reads_for_everybody())
+            && !self.members.values().flatten().all(|it| it.has_met_refusal)
+    }
+
+    /// Returns true once the page has been given to every member that it reaches, or they are all to try again.
     pub fn run(
         &mut self,
         shared: &Shared,
@@ -216,6 +231,10 @@ impl Cohort {
         };
         let is_routed = self.read_changes(shared, worker, &mut reading, budget).map_err(Reason::of_filter)?
             && self.advance(shared, worker, &mut reading, answer, budget);
+        if self.needs_room(&reading) {
+            self.members.values_mut().flatten().for_each(|it| it.needs_room = true);
+            return Ok(true);
+        }
         if reading.end.complete() < reading.frontier && !planted!("window-live-from-an-earlier-page") {
             self.let_open(worker);
         }

@@ -446,7 +446,13 @@ impl Engine {
     }
 
     fn read_failed(&mut self, read: ReadId, failure: ReadFailure) {
-        let Some(&Read { task, began, .. }) = self.workers.get(read.worker()).reads.get(read) else { return };
+        let Some(&Read { task, began, ref request, .. }) = self.workers.get(read.worker()).reads.get(read)
+        else {
+            return;
+        };
+        if failure == ReadFailure::Invalid && matches!(task.job, Job::Move(_) | Job::CatchUp(_)) {
+            self.writer.note_refusal(&request.groups);
+        }
         self.workers.iter_mut().for_each(|worker| _ = worker.reads.unanswered_since.get_or_insert(began));
         let shared = self.writer.shared();
         match (task.job, task.worker) {

@@ -16,6 +16,10 @@ pub struct Member {
     pub opens_alone: bool,
     /// Whether its window has needed rows beyond a [ceiling](crate::operator::Stretch::ceiling).
     pub needs_all_rows: bool,
+    /// Whether its page has overflowed with moved rows that each further page would have to read again.
+    pub needs_room: bool,
+    /// Whether the store has refused a group in which its moved rows were looked for.
+    pub has_met_refusal: bool,
     /// Whether it wants no events, but only that the subscription is live.
     pub only_hydrates: bool,
 }
@@ -31,6 +35,8 @@ impl Member {
             state,
             opens_alone,
             needs_all_rows,
+            needs_room: false,
+            has_met_refusal: false,
             only_hydrates,
         }
     }

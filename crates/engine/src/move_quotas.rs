@@ -8,6 +8,9 @@
 //! That is not so if each subscription names a key of its own, such as one assignee. Each gets only its share of the
 //! rows, and a cut would have them all read again. So the quota is multiplied by the number of such keys, up to a bound.
 //!
+//! Nor is it so if they have filters of their own, since a window that passes one row in forty reaches forty times as far.
+//! Those plans read some thousand *spare* rows for each transaction before they cut any move.
+//!
 //! One project among 50,000 seldom has a row that any window shows. If the team has a [summary](crate::summaries), a live
 //! move therefore reads one row first, and is cut there if that is beyond the summary's end.
 //!
@@ -20,12 +23,24 @@ use sv_model::{Edge, Order, OrderedRange, SortKey};
 use crate::margins::rows_outside;
 use crate::routing::Router;
 
+/// A read has the spare rows of at most this many transactions.
+const MOST_SPARED: usize = 8;
+
 pub struct MoveQuotas {
     /// The rows that are still wanted for each of the moves that share a read.
     rows: Vec<usize>,
     /// For each of them, a key from which no window is likely to want a row.
     ends: Vec<Option<SortKey>>,
     are_skimming: bool,
+    spare: Spare,
+}
+
+/// What all the moves of a read may still take, whether or not they have had their quotas.
+#[derive(Clone, Copy, Default)]
+struct Spare {
+    rows: usize,
+    /// A row makes one for each transaction and each list of views that it moves for.
+    most_candidates: usize,
 }
 
 impl MoveQuotas {
@@ -43,7 +58,13 @@ impl MoveQuotas {
             for_one * dividing.map(|path| subscribers.keys(path).take(most_keys).count()).fold(1, usize::max);
         let skimmed =
             |count: &usize| if may_skim { plan.tuning.skimmed_transactions.cap(*count) } else { *count };
+        let for_each = if plan.outer().keyed { 0 } else { plan.tuning.local_rows.get() };
+        let spare = Spare {
+            rows: for_each * transactions.iter().sum::<usize>().min(MOST_SPARED),
+            most_candidates: for_each * MOST_SPARED,
+        };
         MoveQuotas {
+            spare,
             rows: transactions.iter().map(|count| skimmed(count).saturating_mul(rows)).collect(),
             ends: vec![None; transactions.len()],
             are_skimming: transactions.iter().any(|count| skimmed(count) < *count),
@@ -54,6 +75,12 @@ impl MoveQuotas {
         self.are_skimming
     }
 
+    /// Notes a page's rows, and how many candidates have been found in all.
+    pub fn spend_spare(&mut self, rows: usize, candidates: usize, has_room: bool) {
+        let may_go_on = has_room && candidates < self.spare.most_candidates;
+        self.spare.rows = if may_go_on { self.spare.rows.saturating_sub(rows) } else { 0 };
+    }
+
     /// The range of the first read.
     pub fn range(&self, order: &Order) -> OrderedRange {
         OrderedRange::new(order.clone(), Edge::outermost(), self.next_rows())
@@ -61,7 +88,9 @@ impl MoveQuotas {
 
     /// How many rows the next page should have.
     pub fn next_rows(&self) -> usize {
-        self.rows.iter().zip(&self.ends).map(|(rows, end)| if end.is_some() { 1 } else { *rows }).sum()
+        let wanted =
+            self.rows.iter().zip(&self.ends).map(|(rows, end)| if end.is_some() { 1 } else { *rows });
+        wanted.sum::<usize>().max(self.spare.rows)
     }
 
     /// Whether so many rows of a page, which were found so many further times, may have met the quotas. A page has as many
@@ -96,6 +125,6 @@ impl MoveQuotas {
     }
 
     pub fn is_met(&self, cause: usize) -> bool {
-        self.rows[cause] == 0
+        self.rows[cause] == 0 && self.spare.rows == 0
     }
 }

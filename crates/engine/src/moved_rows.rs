@@ -227,6 +227,16 @@ impl MovedRows {
         self.trails.iter().all(Trail::is_of_ticks)
     }
 
+    /// Whether some group has the moved rows of many transactions in no order, and is read to its end for any of them.
+    pub fn mixes_transactions(&self) -> bool {
+        self.quotas.is_none() && self.needs.iter().any(|(need, _)| need.moved_by.is_none())
+    }
+
+    /// Whether it needs a group that is named by a value or a time, whoever's rows that has.
+    pub fn reads_for_everybody(&self) -> bool {
+        self.needs.iter().any(|(need, _)| !need.is_access_group)
+    }
+
     pub fn is_too_much_to_route(&self) -> bool {
         self.repeats > MOST_REPEATS || self.repeats_of_plan > MOST_REPEATS_OF_PLAN
     }
@@ -379,6 +389,9 @@ impl MovedRows {
         let key = last.map_or(SortKey::all().start, SortKey::just_after);
         quotas.reach(&key);
         let doubled = if self.trails.iter().any(Trail::is_of_ticks) { 2 * page.items.len() } else { 0 };
+        // Live reads all share one bound, and a cohort has its own.
+        let has_room = self.bytes < self.limit_bytes / if router.within.is_some() { 4 } else { 16 };
+        quotas.spend_spare(page.items.len(), self.found.len(), has_room);
         self.scan.change_rows(|rows| rows.max(doubled).max(quotas.next_rows()));
         let span = Span { after: self.start.complete(), through: self.end.begun() };
         let mut met = Vec::from_iter(self.needs.extract_if(.., |(_, cause)| quotas.is_met(*cause)));

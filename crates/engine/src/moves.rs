@@ -370,7 +370,7 @@ impl<'a> Locator<'a> {
                 values.into_iter().map(|key| Group { arrangement: index.arrangement, key: key.clone() })
             {
                 if is_named(&group) && !self.empty.is_empty_from(&group, position) {
-                    budget.spend(cost)?;
+                    budget.spend(cost + self.sizes.penalty(&group))?;
                     needs.push(Need {
                         group,
                         moved_by: Some((position, xid)),
@@ -477,9 +477,11 @@ impl<'a> Locator<'a> {
             }
         };
         let flips = Flips { plan, position, probe: first.at(position, memo), deltas };
+        let is_avoided = |group: &Group| plan.has_own_groups() && self.sizes.is_refused(group);
         let among_all_rows = match or_perhaps(flips.moved(limit), None)? {
             Some(Moved { groups, null_sides })
-                if self.in_order.is_none() || groups.iter().all(is_in_order) =>
+                if (self.in_order.is_none() || groups.iter().all(is_in_order))
+                    && !groups.iter().any(is_avoided) =>
             {
                 groups.into_iter().for_each(|group| need(group, false, None));
                 null_sides.into_iter().map(Some).collect()

@@ -23,8 +23,16 @@ const BYTES_PER_VALUE: usize = 64;
 
 /// How much of the node's memory for catch-up a cohort of this size takes.
 pub fn pages_for(members: &[Member]) -> usize {
+    if members.iter().any(|member| member.needs_room) {
+        return MOST_PAGES_WHILE_BEHIND;
+    }
     let earlier_pages = members.iter().map(|member| member.earlier_pages as usize).max().unwrap_or(0);
     members.len().min(earlier_pages.clamp(MOST_PAGES, MOST_PAGES_WHILE_BEHIND))
+}
+
+/// Whether a cohort of so many pages could be given more.
+pub fn can_grow(pages: usize) -> bool {
+    pages < MOST_PAGES_WHILE_BEHIND
 }
 
 /// Every page walks its members' views, and lists the groups that their values name, however few rows it then has

@@ -112,7 +112,11 @@ impl Tasks {
                 return;
             }
         }
-        if is_hopeless(task, waiters[0], failure) {
+        if let (Job::CatchUp(cohort), ReadFailure::Invalid) = (task.job, failure)
+            && self.catch_ups.go_round_refusal(worker, cohort)
+        {
+            return;
+        } else if is_hopeless(task, waiters[0], failure) {
             return self.fail(worker, live, task, Reason::ReadFailed, true);
         }
         let (patient, _) = self.end_impatient(shared, worker, live, waiters, (failure, worker.now - began));

@@ -211,6 +211,7 @@ impl Writer {
             summaries,
             tallies,
             oversized,
+            sizes,
             loads,
             ..
         } = &mut self.shared;
@@ -227,6 +228,7 @@ impl Writer {
         empty.shrink_to(tuning.limits.empty_group_bytes());
         empty.directories.tick();
         oversized.tick(tuning);
+        sizes.tick(tuning);
         own_rows.tick(plans, tuning.limits.view_bytes.saturating_sub(views.bytes()));
         // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
         if worker.now - self.holds_renewed > tuning.limits.lease / 4 {
@@ -273,6 +275,11 @@ impl Writer {
             Request::Summarise(..) | Request::Tally(..) => {}
             Request::Learn(answered) => self.learn(&answered.0, &answered.1),
         }
+    }
+
+    /// The store will not give the rows of one of these groups.
+    pub fn note_refusal(&mut self, groups: &[Group]) {
+        self.shared.sizes.note_refusal(groups, &self.shared.tuning);
     }
 
     fn learn(&mut self, ReadRequest { groups, want, after, .. }: &ReadRequest, page: &PageSummary) {

@@ -89,13 +89,16 @@ impl Client {
         self.answer(&mut self.ask(|reply| Request::FirstSync(wanted, reply))).await
     }
 
-    /// Whether it is an aggregate whose first sync is one quick page, as when tallies have its rows. Trying may read the
-    /// source, so one whose user is charged for that is not tried.
+    /// Whether it is an aggregate that can be made to repeat its first sync. That may read the source, so one whose user is
+    /// charged for that cannot.
+    pub fn may_sum_again(&self) -> bool {
+        self.shared.plan.aggregate.is_some() && self.shared.plan.charge != Charge::Bytes
+    }
+
+    /// Whether that first sync is also one quick page, as when tallies have its rows.
     pub async fn sums_quickly(&self) -> bool {
-        let (plan, page) = (&self.shared.plan, timeout(QUICK_SYNC, self.first_sync(self.head(), None, None)));
-        plan.aggregate.is_some()
-            && plan.charge != Charge::Bytes
-            && matches!(page.await, Ok(Ok(page)) if page.more.is_none())
+        let page = timeout(QUICK_SYNC, self.first_sync(self.head(), None, None));
+        self.may_sum_again() && matches!(page.await, Ok(Ok(page)) if page.more.is_none())
     }
 
     /// Fails if a client could not begin at the head: the subscription's views cannot be loaded, or a window's rows cannot

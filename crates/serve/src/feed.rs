@@ -24,6 +24,8 @@ const TOP_UP_BYTES: usize = 64 << 10;
 const TOP_UP_TIME: Duration = Duration::from_millis(100);
 /// An aggregate on a channel refetches, if that is quick, once it has caught up on this much of one transaction.
 const LONG_TRANSACTION_ROWS: usize = 10_000;
+/// After pages of this size in all it refetches anyway, however few events they had. A shape that is loading holds up no other.
+const LONG_TRANSACTION_BYTES: usize = 4 << 20;
 /// How long a heartbeat waits to hear whether its subscription is further than its lane.
 const REPORT_PATIENCE: Duration = Duration::from_millis(100);
 
@@ -37,6 +39,8 @@ pub struct Feed {
     drained_at: Option<(u64, Arc<Lane>)>,
     /// How many pages of catch-up it has asked for since it was last current.
     pages_asked: u32,
+    /// How many pages of catch-up have ended inside the transaction that it is in.
+    pages_inside: u32,
     /// A catch-up goes on even while nobody polls the feed, since other clients may be sharing it.
     catching_up: Option<Answer<CaughtUp>>,
 }
@@ -59,7 +63,7 @@ impl Feed {
 
     pub(crate) fn at(client: Client, progress: Progress) -> Feed {
         let (head, (is_current, drained_at, pages_asked, catching_up)) = (client.head(), Default::default());
-        Feed { client, progress, head, is_current, drained_at, pages_asked, catching_up }
+        Feed { client, progress, head, is_current, drained_at, pages_asked, pages_inside: 0, catching_up }
     }
 
     /// Returns as soon as it has made any progress, until it has returned a chunk that is `current`. After that it
@@ -228,7 +232,9 @@ impl Feed {
         let mut feed = self.fork();
         async move {
             // The rest of a transaction could be a whole team's rows, and the channel's other shapes are waiting.
-            if feed.progress.is_before_large_move() && Box::pin(feed.client.sums_quickly()).await {
+            if feed.is_deep_in_transaction() && feed.client.may_sum_again()
+                || feed.progress.is_before_large_move() && Box::pin(feed.client.sums_quickly()).await
+            {
                 return (feed, Err(Refusal::Refetch("too_far_behind")));
             }
             let mut page = feed.catch_up().await;
@@ -293,6 +299,11 @@ impl Feed {
         matches!(self.progress, Progress::Within(_))
     }
 
+    fn is_deep_in_transaction(&self) -> bool {
+        let bytes = self.client.front.config.page_bytes.saturating_mul(self.pages_inside as usize);
+        self.is_inside_transaction() && bytes >= LONG_TRANSACTION_BYTES
+    }
+
     async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
         let answer = match &mut self.catching_up {
             Some(answer) => answer,
@@ -322,6 +333,8 @@ impl Feed {
             outcome => outcome?,
         };
         let (events, reached) = self.client.front.held_pages.hand_over(page);
+        let earlier_pages = if reached.begun() == self.progress.begun() { self.pages_inside } else { 0 };
+        self.pages_inside = earlier_pages.saturating_add(1);
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
         Ok(self.pass(events, reached, is_current))
     }

@@ -125,8 +125,9 @@ impl Locator<'_> {
                 (fill_cost(sweep) + self.sizes.cost(sweep.column.index.arrangement), i64::MIN);
             for buckets in sweep.steps.iter().map(|step| sweep.column.buckets(&step.values)) {
                 for bucket in next.max(*buckets.start())..=*buckets.end() {
-                    budget.spend(cost)?;
-                    groups.insert(sweep.column.group(bucket));
+                    let group = sweep.column.group(bucket);
+                    budget.spend(cost + self.sizes.penalty(&group))?;
+                    groups.insert(group);
                 }
                 next = next.max(buckets.end().saturating_add(1));
             }

@@ -29,7 +29,7 @@ use crate::shared::Shared;
 use crate::worker::Worker;
 
 /// Each read in one span goes twice as far beyond the fence as the last, this many times over. A queue that is being
-/// drained would otherwise be read once for every few rows.
+/// drained would otherwise be read once for every few rows. A cut begins the count again, since it drops those rows.
 const MOST_DOUBLINGS: u32 = 8;
 
 impl From<Inconsistent> for Reason {
@@ -59,6 +59,7 @@ pub struct WindowStage {
     applying: Option<(Vec<Event>, usize)>,
     reading: Option<FirstRows>,
     reads: u32,
+    doublings: u32,
     /// Set if the read may borrow all rows but so many inside the fence, and those beyond it.
     kept_inside: Option<usize>,
     /// The furthest that the margin reached before any cut.
@@ -106,6 +107,7 @@ impl WindowStage {
             applying,
             reading,
             reads,
+            doublings: 0,
             kept_inside: None,
             furthest,
             ceiling,
@@ -241,7 +243,10 @@ impl WindowStage {
                 self.span.after = position.before();
                 return self.read(shared, worker, budget);
             }
-            worker.counters.window_cuts += u64::from(key < *self.margin.watched().end);
+            if key < *self.margin.watched().end {
+                worker.counters.window_cuts += 1;
+                self.doublings = 0;
+            }
             self.furthest = self.furthest().clone();
             self.margin.cut(&key, &mut crossings);
         }
@@ -309,7 +314,7 @@ impl WindowStage {
         self.margin.has_run_out |= !self.is_opening();
         let only_opens = self.is_opening() && self.bundles.is_empty();
         let [inside, outside] = worker.windows.depths(limit, !only_opens);
-        let wanted = needed.max(limit + (outside << self.reads.min(MOST_DOUBLINGS)));
+        let wanted = needed.max(limit + (outside << self.doublings.min(MOST_DOUBLINGS)));
         let asker = (self.asker, self.subscription);
         let mut reading = FirstRows::start(shared, worker, asker, self.span.after, [needed, wanted], budget)?;
         if only_opens {
@@ -318,6 +323,7 @@ impl WindowStage {
         }
         self.reading = Some(reading);
         self.reads += 1;
+        self.doublings += 1;
         worker.counters.window_refills += u64::from(!self.is_opening());
         Ok(())
     }
