@@ -149,6 +149,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Recorded streams](recorded-streams.md): every build must give the release's events, and what it took to make a workload independent of the engine.
 - [Work takes time in the simulation](virtual-time.md): an overload that outlasts its cause, with controls. Removing the bounds is not the whole cure.
 - [Planted bugs are switches](planted-bugs.md): a release has none, and CI searches for seeds instead of listing them.
+- [Tests that were eased](eased-tests.md): a second reading of each, and which were restored.
 - [Checking under load](kestrel-checking.md): how the load generator checks 150,000 clients without slowing the run.
 - [A load generator that measures the engine](kestrel-yardstick.md): it parses a storm once, reconnects in turns, and reports its own delay. Two later builds are compared with `2b732361` under it.
 - [Kestrel's runs before the baseline](earlier-runs.md): the results of earlier builds, under the earlier generator.

@@ -398,6 +398,15 @@ Each script begins with its bug's cause.
 | `relief.rs`, `peers.rs`, `overload.rs` | New types, and more assertions. | yes, but for one later change of type |
 | The fake database of the ingest tests | It orders incarnations by position, as the SQL does. | no |
 | `valid-tokens-of-a-jwks-get-401` | Only its description, since half of its bug is fixed. | no |
+| `collections.ts`, `adapters.test.ts` | They expect `loading` for a delay or a change of user, and `error` only for a refusal. | yes, but for one story that moved |
+| `narrowing.test.ts` | It no longer judges a query that it has closed. | yes |
+| `adapters-under-faults.test.ts` | It accepts PGlite's report of a wait only while the test's own transaction has been open for 10 s, and judges more states. | no |
+| `tabs.test.ts`, on sharing rows | Tabs with different fixed values of an unknown claim no longer share. **It demands less,** since the old demand was the leak. | yes |
+| `outbox.test.ts`, `live/guesses.test.ts`, `live/react.test.ts` | A change of issuer, groups by collated text, and an empty store were dropped from four stories. Their reader restored each case. | yes |
+| The demo's check of scrolling | It stays off the first window's very end, where a colleague's insert moves the list. Under stress the old check failed 2 runs of 21, and the new one none of 41. | yes |
+| The campaign's judge | Four rules were widened to end false alarms, and refetches, 500s and panics are judged more strictly. [Its reader](../eased-tests.md) tightened two rules again. | yes |
+| The move by logical replication, in the source's tests | It uses a real subscription, and expects the former row to be deleted. | yes, but for that count |
+| Four tests of short tokens | Three expected failures became tests. That of a large commit by POST first warms its subscription. | yes |
 
 The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. A script that is `timed` does not fail CI when it passes.
 
@@ -450,6 +459,9 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - Eight runs of the scripts of deploys gave no verdict, and passed when run again. Most found a port in use. The cause of the others is not known.
 - The campaign's third round failed once under a first count of refetches that was too strict.
 - The checker of React flagged some `behind` states just after reloads of a server-rendered page with pending writes. Only the first was traced, to `useWrites().pending` following the client while the rows are still the page's.
+- At a load of 100 to 270, `time.test.ts` timed out once, as did the demo's test, and the campaign's short round with seed 3 gave one `FalseHealth`. Each passed with more processor time. The first needs about half a core, before these fixes and after them, and fails with a sixth. None was changed.
+- The script of `explain`'s indexes failed after their first fix, which is mended.
+- One seed of the fuzzer of deploys did not start its Postgres, and was not run again.
 
 # The bugs found earlier
 
