@@ -7,7 +7,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use sv_model::Position;
 use sv_query::Shape;
-use sv_serve::{Chunk, Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
+use sv_serve::{Chunk, FirstSync, Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
 use tokio::time::Instant;
 
 use crate::access::crossing::{Crossings, check_outside};
@@ -132,7 +132,8 @@ impl Admission {
                         if matches!(place, Offset::Within(..)) {
                             return Ok::<_, Refusal>((handle, None));
                         }
-                        let may_leap = can_leap && handle.seal.is_some_and(|seal| seal.is_syncing);
+                        let may_leap =
+                            can_leap && handle.seal.is_some_and(|seal| seal.first_sync != FirstSync::Over);
                         let (node, from) = ((&self.serve, subscription), (holder.stream(handle), offset));
                         let crossing = self.crossings.cross(node, from, lapse, may_leap).await?;
                         Ok((holder.seal_across(handle, offset, &crossing), crossing.leap))

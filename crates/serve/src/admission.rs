@@ -44,10 +44,20 @@ pub struct Seal {
     pub until: u32,
     /// The end of the last stretch of the log for which none of the stream's tokens vouches, or zero.
     pub lapse_end: Position,
-    /// Whether its first sync has taken several pages, and it has yet to be live. It is set only if `until` is.
-    pub is_syncing: bool,
+    /// It is kept only if `until` is set.
+    pub first_sync: FirstSync,
     pub signature: u64,
     pub receipt: Receipt,
+}
+
+/// How far a stream is through a first sync of several pages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FirstSync {
+    #[default]
+    Over = 0,
+    UnderWay = 1,
+    /// This handle came with its first `up-to-date`. The client may read the pages before that long after it has fetched them.
+    Ending = 2,
 }
 
 /// Proof of when a client was given an offset that was already old. The default proves nothing.

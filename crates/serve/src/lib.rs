@@ -71,7 +71,7 @@ mod upkeep;
 mod wire;
 mod witnesses;
 
-pub use admission::{Handle, Receipt, Received, Rejection, Resumption, Seal, admit};
+pub use admission::{FirstSync, Handle, Receipt, Received, Rejection, Resumption, Seal, admit};
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;

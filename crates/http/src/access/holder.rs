@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use sv_model::Position;
 use sv_query::{Related, Shape};
-use sv_serve::{Handle, Receipt, Refusal, Seal};
+use sv_serve::{FirstSync, Handle, Receipt, Refusal, Seal};
 
 use super::cipher::Cipher;
 use super::crossing::Crossing;
@@ -87,10 +87,10 @@ impl Holder {
         self.prolong(self.signed(handle, Seal { start, lapse_end, ..seal }))
     }
 
-    /// Sets [`Seal::is_syncing`] in a handle that has been checked.
-    pub fn syncing(&self, handle: Handle, is_syncing: bool) -> Handle {
-        let seal = handle.seal.filter(|seal| seal.until != 0 && seal.is_syncing != is_syncing);
-        seal.map_or(handle, |seal| self.signed(handle, Seal { is_syncing, ..seal }))
+    /// Sets [`Seal::first_sync`] in a handle that has been checked.
+    pub fn syncing(&self, handle: Handle, first_sync: FirstSync) -> Handle {
+        let seal = handle.seal.filter(|seal| seal.until != 0 && seal.first_sync != first_sync);
+        seal.map_or(handle, |seal| self.signed(handle, Seal { first_sync, ..seal }))
     }
 
     /// The time between the tokens that the handle's stream has shown and this one, if there is any. A proxy's stream
@@ -156,8 +156,8 @@ impl Holder {
 
     /// It is short, since it can be tested only by asking a node. It leaves out what changes while a stream goes on.
     fn signature(&self, Handle { identity, .. }: Handle, seal: Seal) -> u64 {
-        let Seal { start, user, until, lapse_end, is_syncing, .. } = seal;
-        let (epoch, term) = (identity.epoch, u64::from(until) << 1 | u64::from(is_syncing));
+        let Seal { start, user, until, lapse_end, first_sync, .. } = seal;
+        let (epoch, term) = (identity.epoch, u64::from(until) << 2 | first_sync as u64);
         let all = [epoch.number.into(), epoch.nonce, identity.query, start.0, user, term, lapse_end.0];
         let signed = &all.map(u64::to_le_bytes)[..if (term, lapse_end.0) == (0, 0) { 5 } else { 7 }];
         number(blake3::keyed_hash(&self.key, signed.as_flattened()).into())

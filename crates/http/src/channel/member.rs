@@ -7,7 +7,8 @@ use hyper::{StatusCode, Uri};
 use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
 use sv_serve::{
-    Admitted, ChannelShape, Handle, KeptShape, Received, Refusal, Resumption, Serve, Subscription, admit,
+    Admitted, ChannelShape, FirstSync, Handle, KeptShape, Received, Refusal, Resumption, Serve, Subscription,
+    admit,
 };
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -139,7 +140,8 @@ impl ChannelShape for Member {
 
     /// A member ends when its token does, so it has had no lapse since it was admitted.
     fn prolong(&self, handle: Handle) -> Handle {
-        self.holder_of(Some(handle)).map_or(handle, |holder| holder.syncing(holder.prolong(handle), false))
+        self.holder_of(Some(handle))
+            .map_or(handle, |holder| holder.syncing(holder.prolong(handle), FirstSync::Over))
     }
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {

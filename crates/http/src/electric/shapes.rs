@@ -9,7 +9,8 @@ use futures::StreamExt;
 use sv_model::Position;
 use sv_query::Shape;
 use sv_serve::{
-    Chunk, Feed, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription, admit,
+    Chunk, Feed, FirstSync, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription,
+    admit,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -190,8 +191,11 @@ impl Shapes {
         if ahead.is_some() {
             Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
         }
-        let can_leap =
-            continuation.mode != Mode::Events && ahead.is_none() && !continuation.wants_only_changes;
+        let is_polling_again = continuation.mode == Mode::CatchUp && first_sync(handle) == FirstSync::Ending;
+        let can_leap = continuation.mode != Mode::Events
+            && !is_polling_again
+            && ahead.is_none()
+            && !continuation.wants_only_changes;
         let place = (handle, &continuation.offset);
         let (handle, leap) =
             self.admission.check_or_leap(subscription, place, ahead, (holder, grant), can_leap).await?;
@@ -220,6 +224,12 @@ impl Shapes {
                 (handle, Position::default(), None)
             }
         };
+        let holder = continuation.holder.as_ref();
+        if matches!(continuation.offset, Offset::Through(_))
+            && (continuation.mode != Mode::CatchUp || first_sync(handle) == FirstSync::Ending)
+        {
+            handle = holder.map_or(handle, |holder| holder.syncing(handle, FirstSync::Over));
+        }
         let dialect = continuation.dialect();
         let reader = |at| self.admission.page_reader(subscription, at, grant);
         let mut is_due = false;
@@ -232,11 +242,6 @@ impl Shapes {
                 (Offset::Through(end), up_to_date, body.await?)
             }
             Offset::Through(after) => {
-                if let Some(holder) =
-                    continuation.holder.as_ref().filter(|_| continuation.mode != Mode::CatchUp)
-                {
-                    handle = holder.syncing(handle, false);
-                }
                 let answer =
                     self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?;
                 is_due = answer.is_none();
@@ -276,10 +281,12 @@ impl Shapes {
                 (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
             }
         };
-        if let (Some(holder), Offset::Start, false) = (&continuation.holder, &continuation.offset, up_to_date)
-        {
-            handle = holder.syncing(handle, true);
-        }
+        let stage = match (&continuation.offset, first_sync(handle), up_to_date) {
+            (Offset::Start, _, false) => FirstSync::UnderWay,
+            (_, FirstSync::UnderWay, true) => FirstSync::Ending,
+            (_, stage, _) => stage,
+        };
+        handle = holder.map_or(handle, |holder| holder.syncing(handle, stage));
         let witness = match offset {
             Offset::Through(at) | Offset::Within(at, _) => subscription.witness(at).await?,
             _ => None,
@@ -386,6 +393,10 @@ impl Shapes {
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
         Ok(Some((Offset::Through(end), up_to_date, body)))
     }
+}
+
+fn first_sync(handle: Handle) -> FirstSync {
+    handle.seal.unwrap_or_default().first_sync
 }
 
 /// Orders a refetch if the client is from a future that a restore has undone. Without padding, an event stream's client

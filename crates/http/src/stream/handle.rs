@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
 use sv_model::{Epoch, Incarnation, Position, TableId};
-use sv_serve::{Handle, Identity, Receipt, Seal};
+use sv_serve::{FirstSync, Handle, Identity, Receipt, Seal};
 
 const FORMAT: u8 = 3;
 /// It has the same fields. A node that would take a [lifted](crate::stream::lift) offset for a true one does not know it.
@@ -92,7 +92,12 @@ pub fn parse(text: &str) -> Option<Handle> {
         until: bytes.get_u32(),
         receipt: Receipt { time: bytes.get_u32(), signature: bytes.get_u32() },
         lapse_end: Position(bytes.get_u64()),
-        is_syncing: bytes.get_u8() != 0,
+        first_sync: match bytes.get_u8() {
+            0 => FirstSync::Over,
+            1 => FirstSync::UnderWay,
+            2 => FirstSync::Ending,
+            _ => return None,
+        },
     };
     let seal = (length >= SEALED_BYTES).then_some(seal);
     Some(Handle { identity, incarnation, table, salt, paths, takes_upserts, seal })
@@ -121,7 +126,7 @@ fn encode(format: u8, handle: Handle) -> String {
             bytes.put_u32(number);
         }
         bytes.put_u64(seal.lapse_end.0);
-        bytes.put_u8(seal.is_syncing.into());
+        bytes.put_u8(seal.first_sync as u8);
     }
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }

@@ -100,7 +100,7 @@ pub fn hash(mut handle: Handle) -> u64 {
     if let Some(seal) = &mut handle.seal {
         seal.receipt = Receipt::default();
         if seal.until != 0 {
-            (seal.until, seal.is_syncing, seal.signature) = (0, false, 0);
+            (seal.until, seal.first_sync, seal.signature) = Default::default();
         }
     }
     let hash = blake3::hash(handle::text(handle).as_bytes());

@@ -247,6 +247,33 @@ async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
     }
 }
 
+/// A program that never asks for a live response must not be netted for ever. One that goes live next may have been slow.
+#[tokio::test]
+async fn a_first_sync_is_over_once_its_client_has_been_up_to_date() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--page-bytes", "64KiB"]).await;
+    world.sql("INSERT INTO docs SELECT n, repeat('x', 1000) FROM generate_series(10, 200) n").await;
+    let get = async |place: &str, lifetime| {
+        let member = bearer(&world, &token(get_current_timestamp(), lifetime));
+        member.get(&format!("/v1/shapes/docs?{place}")).await
+    };
+    get("offset=-1", 3600).await;
+    let mut first = get("offset=-1", LIFETIME).await;
+    assert!(first.status == 200 && !is_up_to_date(&first), "{first:?}");
+    while !is_up_to_date(&first) {
+        first = get(&first.place(), LIFETIME).await;
+    }
+    let second = get(&first.place(), LIFETIME).await;
+    complain_after_expiry(&world, get_current_timestamp()).await;
+
+    let live = |page: &Page| format!("{}&live=true", page.place());
+    for place in [first.place(), second.place(), live(&second)] {
+        let next = get(&place, 3600).await;
+        assert!(next.status == 409, "it was sent a net change");
+        assert_eq!(next.header("sharedview-refetch-reason"), "access_lapsed");
+    }
+    assert_eq!(ids(&get(&live(&first), 3600).await.messages()), [1]);
+}
+
 /// The same holds for a net change that is too large to keep.
 #[tokio::test]
 #[should_panic(expected = "an aggregate's first sync began again because a page outlasted its token")]
