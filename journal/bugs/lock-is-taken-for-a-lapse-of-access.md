@@ -21,3 +21,7 @@ A few megabytes, for up to 131,072 streams. A node that has restarted, or that a
 ## Test
 
 `tokens_count_though_their_requests_get_nowhere`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs).
+
+## Second reading
+
+A second model read the change, ran its test but no script of its own, and found nothing.

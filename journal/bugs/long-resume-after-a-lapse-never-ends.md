@@ -23,3 +23,7 @@ Up to 64 MiB of readings. Behind a balancer each node may do the reading once. T
 ## Test
 
 `a_resume_after_a_lapse_keeps_its_progress_from_token_to_token`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs).
+
+## Second reading
+
+A second model read the change, ran its test but no script of its own, and found nothing.

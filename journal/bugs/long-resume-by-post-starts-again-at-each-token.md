@@ -25,3 +25,7 @@ One page of a catch-up must fit within a token. A shape that was added with an o
 ## Test
 
 `a_catch_up_by_post_keeps_its_progress_from_token_to_token`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs).
+
+## Second reading
+
+A second model stalled channels of three shapes, whose tokens ended at different times, over large and small commits. In 110 endings, by WebSocket and POST, no checkpoint was torn or went back, and none had a commit that began over 1.1 s after its shape's token ended.

@@ -46,3 +46,5 @@ Such handles are 28 characters longer, and change with each token. Those of `e2c
 ## Second reading
 
 Our client with saved rows, and Electric's by long poll, events and subsets, ended with the right rows under 4 s tokens, with and without `iat`. Each refetched once after a busy lapse, and not after a quiet one. The reading found [a needless refetch of subsets](returning-users-first-subset-refetches.md) and [a first sync that did not end](slow-first-sync-lapses-for-ever.md). Both are fixed.
+
+Behind a proxy with tickets of 5 s, Electric's client (long polls and events) and ours (WebSocket and POST) followed a busy row through a restart of the node, with no refetch.

@@ -12,7 +12,7 @@ The client gets its next token only when it has read the page. If that is over 5
 
 ## Fix
 
-A page has no changes, so it is sent whatever the lapse, which stays in its handle. If the changes that follow would then show a version that existed only within the lapse, the stream *leaps*. It is sent the net change of each row, as one transaction at a position after the lapse, and its new handle cannot go back. That holds over HTTP and for a shape that joins a channel, from a first sync of several pages until the stream is first live.
+A page has no changes, so it is sent whatever the lapse, which stays in its handle. If the changes that follow would then show a version that existed only within the lapse, the stream *leaps*. It is sent the net change of each row, as one transaction at a position after the lapse, and its new handle cannot go back. That holds over HTTP and for a shape that joins a channel, from a first sync of several pages until the request that follows its `up-to-date`.
 
 | option | why it was not built |
 |---|---|
@@ -30,3 +30,7 @@ These still refetch, and so begin again if they are as slow the next time: an ag
 ## Test
 
 `a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs), for plain rows, a window and related rows.
+
+## Second reading
+
+A second model made over 400 leaps under random writes, each over HTTP and on a channel, with moves, windows and nested, limited relations, on two serve nodes and an edge. Each ended with the rows of a new first sync, also across a new index, a column that the shape lacks and an enum's new label. A column that the shape gained caused a refetch. It found that [a client which is never live was netted for ever](poller-is-sent-net-changes-long-after-its-first-sync.md), which is fixed.

@@ -21,3 +21,7 @@ Such handles are 8 characters longer.
 ## Test
 
 `a_window_grows_after_a_lapse`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs). The test that refuses growth across a lapse is unchanged.
+
+## Second reading
+
+A second model read the change, ran its test but no script of its own, and found nothing.
