@@ -16,17 +16,23 @@ A query that depends on the zone gets a 400 if the database's is not UTC, and th
 
 **Which zone.** Sessions now set UTC with their first statement, so `pg_settings.reset_val` has the server's zone and follows a reload. The settings of the database and of the engine's role are read too. The leader's monitor looks once a second, and commits a catalog event if the answer has changed. So all nodes refuse from the same position, and open streams are planned again there. The first join announces the zone itself, so that no query comes before it.
 
-Other roles' settings do not count. Any role may change its own, and an analyst's preference must not take an application's shapes away. A zone that a connection sets for itself cannot be seen.
+Another role's setting counts if that role can log in and can insert into or update a table, since it may be the application's. At first none counted. Any role may change its own, and an analyst's preference must not take an application's shapes away, so one that only reads still does not. Any logged table counts, and not only a synced one, because the zone must be known before a table's first query.
 
 ## Cost
 
 Such queries stop working at the upgrade where the database is not in UTC, even if the application's sessions set UTC for themselves. A cast of a text column to `timestamptz` is refused there too, although its values may all have offsets.
 
+They also stop if an administrator, or an analyst with a table of their own, has set another zone for their role. The refusal names that zone, but not the role.
+
 The monitor makes one more small query each second. For about that long after the zone changes, or after the first start of an upgraded leader, such queries are still answered in UTC. When a database leaves UTC, every open stream reconnects once and keeps its rows.
 
 ## Tests
 
-`zones.rs` in `sv-query` lists what is refused and what is not. The differential test now also runs its random filters in another zone, and fails if Postgres's answer changes for one that was not noted. `a_filter_that_depends_on_the_zone_is_refused_for_as_long_as_the_database_is_not_in_utc` in the protocol tests changes the zone under open streams.
+`zones.rs` in `sv-query` lists what is refused and what is not. The differential test now also runs its random filters in another zone, and fails if Postgres's answer changes for one that was not noted. `a_filter_that_depends_on_the_zone_is_refused_for_as_long_as_the_database_is_not_in_utc` in the protocol tests changes the zone under open streams. `the_zone_of_a_role_that_writes_counts_and_that_of_one_that_only_reads_does_not` is beside it.
+
+## What is left
+
+Postgres shows no session another's settings, and the WAL does not have them, so a zone that a connection sets for itself cannot be seen: `known_issue_the_zone_that_the_applications_connection_sets_counts`. Nor does that of a login count which writes only after `SET ROLE`, or only through views and functions. The only cure is to refuse these filters in every database.
 
 ## Second reading
 

@@ -7,14 +7,21 @@ use crate::client::{Connection, answered};
 use crate::error::Result;
 use crate::session::SessionState;
 
-const SETTINGS: &str = "WITH overrides AS (
+const SETTINGS: &str = "WITH of_all AS (
     SELECT setrole, setdatabase, substr(setting, length('TimeZone=') + 1) AS zone
     FROM pg_db_role_setting, unnest(setconfig) setting WHERE starts_with(setting, 'TimeZone=')
-      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-      AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
+      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))),
+  overrides AS (SELECT * FROM of_all WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)))
   SELECT json_build_object(
     'of_role', (SELECT zone FROM overrides WHERE setrole <> 0 ORDER BY setdatabase DESC LIMIT 1),
     'of_database', (SELECT zone FROM overrides WHERE setrole = 0 ORDER BY setdatabase DESC LIMIT 1),
+    'of_writers', ARRAY(SELECT zone
+      FROM (SELECT DISTINCT ON (setrole) setrole, zone FROM of_all ORDER BY setrole, setdatabase DESC) own
+      JOIN pg_roles r ON r.oid = setrole
+      WHERE rolcanlogin AND has_database_privilege(setrole, current_database(), 'CONNECT') AND EXISTS (
+        SELECT FROM pg_class c WHERE relkind IN ('r', 'p') AND relpersistence = 'p'
+          AND has_any_column_privilege(setrole, c.oid, 'INSERT, UPDATE'))
+      ORDER BY setrole),
     'of_session', (SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'),
     'is_superuser', (SELECT rolsuper FROM pg_roles WHERE rolname = current_user))";
 
@@ -37,6 +44,9 @@ struct Settings {
     /// What `ALTER ROLE` has set for the engine's role, and what `ALTER DATABASE` has set.
     of_role: Option<String>,
     of_database: Option<String>,
+    /// What it has set for the roles that can log in and write to a table, any of which may be the application's. Any role
+    /// may set its own zone, and one that only reads must not be able to have the application's queries refused.
+    of_writers: Vec<String>,
     /// What the session had before it set its own. That is the server's present zone, unless the session began under one
     /// of the two above, or the URL has a zone.
     of_session: String,
@@ -48,7 +58,7 @@ impl Settings {
         self.of_role.is_some() || self.of_database.is_some()
     }
 
-    /// The application may or may not have the engine's role and URL, so those and the database must all be in UTC.
+    /// The application may or may not have the engine's role and URL, so those, the writers and the database must all be in UTC.
     async fn other_than_utc(self, connection: &mut Connection) -> Result<Option<String>> {
         let of_url = connection.has_zone_option.then(|| self.of_session.clone());
         let own = Vec::from_iter(self.of_role.into_iter().chain(of_url));
@@ -58,7 +68,9 @@ impl Settings {
             None if self.is_superuser => connection.json(CONFIGURED, &[]).await?,
             None => HIDDEN.into(),
         };
-        Ok(own.into_iter().chain([of_database]).find(|zone| !is_utc(zone)))
+        let of_writer = self.of_writers.iter().find(|zone| !is_utc(zone));
+        let other = own.into_iter().chain([of_database]).find(|zone| !is_utc(zone));
+        Ok(other.or(of_writer.map(|zone| format!("{zone} for a role that can write"))))
     }
 }
 

@@ -136,3 +136,39 @@ async fn the_zone_of_the_engines_role_or_url_is_never_taken_for_the_servers() {
         assert!(is_right, "{zone}, {sql}: {page:?}");
     }
 }
+
+#[tokio::test]
+async fn the_zone_of_a_role_that_writes_counts_and_that_of_one_that_only_reads_does_not() {
+    let roles = "CREATE ROLE app LOGIN; GRANT INSERT ON shares TO app; ALTER ROLE app SET timezone = 'AEST-10';
+        CREATE ROLE analyst LOGIN; GRANT SELECT ON shares TO analyst; ALTER ROLE analyst SET timezone = 'JST-9'";
+    let world = World::new(&format!("{SHARES}; {roles}"), &[]).await;
+    let request = format!("table=shares&offset=-1&where={}", encoded("ends >= '2027-01-05'"));
+    let first = world.shape(&request).await;
+    assert!(first.status == 400 && first.text().contains("AEST-10"), "{first:?}");
+    for (sql, status) in [
+        ("ALTER ROLE app IN DATABASE postgres SET timezone = 'UTC'", 200),
+        ("GRANT UPDATE (ends) ON shares TO analyst", 400),
+        ("ALTER ROLE analyst NOLOGIN", 200),
+    ] {
+        world.sql(sql).await;
+        let answered = async || {
+            let page = world.shape(&request).await;
+            ensure!(page.status == status, "{page:?}");
+            Ok(())
+        };
+        eventually(sql, PATIENCE, answered).await.unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the filter is answered in UTC")]
+async fn known_issue_the_zone_that_the_applications_connection_sets_counts() {
+    let world = World::new(SHARES, &[]).await;
+    let application = world.postgres.connect().await.unwrap();
+    application.batch_execute("SET timezone = 'JST-9'").await.unwrap();
+    application.batch_execute("INSERT INTO shares VALUES (1, '2027-01-05 01:00')").await.unwrap();
+    let filter = "ends >= '2027-01-05'";
+    application.query_one(&format!("SELECT FROM shares WHERE {filter}"), &[]).await.unwrap();
+    let page = world.shape(&format!("table=shares&offset=-1&where={}", encoded(filter))).await;
+    assert!(page.status == 400 || ids(&page.messages()) == [1], "the filter is answered in UTC");
+}
