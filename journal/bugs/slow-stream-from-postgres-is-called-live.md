@@ -12,12 +12,18 @@ A channel went only by the log that its node had heard of, and that arrived as s
 
 Each node already times how long it takes to reach the end of Postgres's WAL, for `sharedview_delay_seconds`. While that is over two seconds, its checkpoints are `behind` until they reach the latest known end. So they are once the node has stood still for two seconds while the leader says that its stream is held up, as by a large transaction.
 
+At first only channels went by this. It is now part of `Front::is_late`, so Electric's protocol treats it as any other stall: an idle event stream gets a comment in place of `up-to-date`, and an idle long poll waits for a second heartbeat and then gets a 503.
+
 ## Cost
 
 Queries say `behind` during a backfill that delays them. They learn of it some seconds late, since the WAL's end is read once a second.
 
-Electric's protocol is unchanged, and so still says `up-to-date` at the position that has arrived. Its only other answer is a 503, which every idle client of every node would get.
+While the leader lags, every idle long poll of every node gets a 503 about each 40 s, and its offset does not advance.
+
+## What is left
+
+A sync, and changes that come late, still end with `up-to-date` at the position that has arrived, where the rows are exact. Electric's clients show nothing without one, so a leader that stayed three seconds behind would freeze them all. A 200 without it was weighed for idle long polls too, and not tried: some libraries treat every live response as if it had one, so only an error tells them all.
 
 ## Tests
 
-`a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is` in the protocol tests.
+`a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is` and `an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_postgres_is_behind` in the protocol tests. `known_issue_a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind` shows what is left.

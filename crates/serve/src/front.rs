@@ -211,9 +211,9 @@ impl Front {
         self.at_ticks[1].get()
     }
 
-    /// Whether a client at this position lacks a part of the log that it should have had by now.
+    /// Whether a client at this position lacks a part of the log that it should have had by now, even if this node does too.
     pub fn is_late(&self, position: Position) -> bool {
-        position < self.due.get()
+        position < self.due.get().max(self.awaited.get())
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

@@ -162,7 +162,7 @@ impl Serve {
     }
 
     /// Takes a position that the source has, for as long as the log reaches this node late, and then `None`. The node cannot
-    /// see that for itself. Until it gets there its channels are behind.
+    /// see that for itself. Until it gets there its clients are late.
     pub fn await_source(&self, position: Option<Position>) {
         let was_late = self.front.awaited.get() != Position::default();
         self.front.awaited.set(position.unwrap_or_default());

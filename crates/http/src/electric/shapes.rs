@@ -455,7 +455,9 @@ async fn wait_for_changes(
         // A long poll can end only with `up-to-date` or an error.
         if !may_wait && mode != Mode::CatchUp && chunk.events.is_empty() && feed.is_stalled() {
             if timer.deadline() >= later {
-                return Err(Refusal::Unavailable("this shape's changes are held up, as by a locked table"));
+                return Err(Refusal::Unavailable(
+                    "this shape's changes are held up, as by a locked table or a backlog",
+                ));
             }
             timer.as_mut().reset(later);
             may_wait = true;

@@ -364,8 +364,7 @@ impl<S: ChannelShape> Channel<S> {
     }
 
     fn is_behind(&self, checkpoint: Position) -> bool {
-        let front = self.serve.front();
-        !self.members().all(Slot::is_current) || front.is_late(checkpoint) || checkpoint < front.awaited.get()
+        !self.members().all(Slot::is_current) || self.serve.front().is_late(checkpoint)
     }
 
     /// Takes the events that may be sent now, with the checkpoint that they lead to.

@@ -1,7 +1,10 @@
 //! How one response leads to the next.
 
-use crate::client::{Client, PATIENCE, Page};
-use crate::{TASKS, World, ids, many_tasks, up_to_date};
+use anyhow::Context;
+use sv_testbed::{Engine, Link, Postgres, Proxy, eventually};
+
+use crate::client::{Client, Events, PATIENCE, Page};
+use crate::{TASKS, World, ids, many_tasks, options, up_to_date};
 
 const SHAPE: &str = "table=tasks&where=owner=1";
 const PATH: &str = "/v1/shape?table=tasks&where=owner=1";
@@ -226,6 +229,60 @@ async fn only_a_client_that_was_away_is_told_to_refetch_instead_of_replaying_a_h
     let again = world.shape(&format!("{SHAPE}&offset=-1&handle={handle}")).await;
     assert_eq!(again.messages()[0]["value"]["title"], "1000");
     assert!(up_to_date(&world.shape(&format!("{SHAPE}&{}", again.place())).await.messages()).is_some());
+}
+
+const IDLE: &str = "table=docs&where=id=1";
+
+/// Puts a change to [`IDLE`] behind a backlog of minutes, through which the log advances steadily. Returns once a long poll
+/// has been refused, with the last page before that and a stream that was open throughout.
+async fn lagging_leader() -> (World, Proxy, Page, Events) {
+    let postgres = Postgres::start().await.unwrap();
+    let schema = "CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs VALUES (1), (2)";
+    postgres.execute(schema).await.unwrap();
+    let proxy = Proxy::start(postgres.port()).unwrap();
+    let url = postgres.url().replace(&format!(":{}/", postgres.port()), &format!(":{}/", proxy.port()));
+    let engine =
+        Engine::start_with(options(&["--database-url", &url, "--heartbeat", "300ms"])).await.unwrap();
+    let world = World { client: Client::new(engine.port()), engine, postgres };
+    let mut page = world.shape(&format!("{IDLE}&offset=-1")).await;
+    let events = world.client.events(&format!("/v1/shape?{IDLE}"), &page).await;
+    proxy.set(Link { bytes_per_second: Some(50_000), ..Link::default() });
+    let write = "UPDATE docs SET body = repeat(md5(n::text), 30) WHERE id = 2";
+    world.sql(&format!("DO $$ BEGIN FOR n IN 1..5000 LOOP {write}; COMMIT; END LOOP; END $$")).await;
+    world.sql("UPDATE docs SET body = 'late' WHERE id = 1").await;
+    let refused = async {
+        loop {
+            match world.poll(IDLE, &page).await {
+                refusal if refusal.status == 503 && refusal.text().contains("held up") => break,
+                next if next.status == 200 => page = next,
+                _ => {}
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, refused).await.expect("it is still told that it is up to date");
+    (world, proxy, page, events)
+}
+
+#[tokio::test]
+async fn an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_postgres_is_behind() {
+    let (world, proxy, page, mut events) = lagging_leader().await;
+    tokio::time::timeout(PATIENCE, events.until_keep_alive()).await.expect("the stream is still up to date");
+    // What the proxy has already taken would stay slow.
+    proxy.set(Link::default());
+    proxy.reset();
+    events.may_keep_alive = true;
+    assert_eq!(ids(&events.changes().await), [1]);
+    assert_eq!(ids(&world.poll(IDLE, &page).await.messages()), [1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "it is up to date without the change")]
+async fn known_issue_a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind() {
+    let (world, _proxy, page, _) = lagging_leader().await;
+    let resume = format!("{IDLE}&{}", page.place());
+    let answered = async || Some(world.shape(&resume).await).filter(|it| it.status == 200).context("refused");
+    let messages = eventually("an answer", PATIENCE, answered).await.unwrap().messages();
+    assert!(ids(&messages) == [1] || up_to_date(&messages).is_none(), "it is up to date without the change");
 }
 
 #[tokio::test]
