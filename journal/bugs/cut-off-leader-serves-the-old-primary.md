@@ -32,6 +32,8 @@ The commits past the fork are committed on the old primary, and it is the promot
 No lease could prevent it, not even one of no length. The promotion happens in Postgres, before any ingester can write it in the saved log, so a leader that read the saved log before each batch would broadcast those commits too.
 Only Postgres can prevent it, and with `synchronized_standby_slots` it does. The lease bounds how long such a client goes without its 409.
 
+`known_issue_a_leader_that_is_cut_off_broadcasts_nothing_once_a_standby_has_the_log`, in `ingest`, shows those seconds. To read the saved log before each batch would pass it, but would stop all changes during each election in JetStream, and still leave the time before a new leader writes there.
+
 ## Cost
 
 Availability: if JetStream cannot be read for 20 s, changes stop until it can. They used to flow until 128 MiB were unsaved. A refetch for a restore, and a resume from an incarnation that the node has yet to hear of, wait for JetStream.

@@ -20,6 +20,10 @@ These aggregates refetch once at the upgrade. Like windows, they need the collat
 
 `groups_are_ordered_by_their_collation_where_the_node_has_it` in the end-to-end tests.
 
+## What is left
+
+`known_issue_groups_are_ordered_or_refused_where_the_node_lacks_their_collation` shows the order of code points. The groups and their totals are right. A node cannot make the keys without the library, and Postgres has no function that gives them. That leaves the refusal, which was weighed again and not made, for the reason above.
+
 ## Second reading
 
 Another model kept sixteen aggregates open in the old client and the new, through an upgrade from `e2cbe868`, two new labels of an enum and a restart of Postgres. One label was added while the engine was down. Each then had Postgres's values and order, or was rightly refused for its time zone. But [one odd text ended a count](one-odd-text-ends-a-count-by-text.md), which is fixed.

@@ -22,6 +22,13 @@ Such a query makes one more lookup in memory for each page of a first sync, and 
 
 `an_uncorrelated_subquery_with_a_second_row_fails_even_if_no_row_equals_either` in `sv-engine`.
 
+## What is left
+
+`known_issue_a_correlated_subquery_with_a_second_row_fails_even_if_neither_admits_a_row` shows the correlated case. It needs a unique index to be dropped and a duplicate written. Two fixes were weighed, and neither was built:
+
+- To fail on any duplicate in the subquery's table takes a view of all of it, [which is refused where scans are](scalar-subquery-with-two-rows.md). One user's duplicate would also end every user's query.
+- To end the query when its index goes would come too late, since `DROP INDEX CONCURRENTLY` allows duplicates before any trigger fires.
+
 ## Second reading
 
 Another model kept 24 such queries open as rows, windows and aggregates, with `=` and `<>`. Exactly those failed that Postgres fails, also where both rows were equal or NULL. A duplicate that lasted only within a large transaction failed none.

@@ -178,6 +178,21 @@ fn an_uncorrelated_subquery_with_a_second_row_fails_even_if_no_row_equals_either
     }
 }
 
+/// Postgres runs this subquery for every task, since nothing else in the filter could rule one out.
+#[test]
+#[should_panic(expected = "it is answered where Postgres fails")]
+fn known_issue_a_correlated_subquery_with_a_second_row_fails_even_if_neither_admits_a_row() {
+    const FILTER: &str = "(SELECT team FROM members WHERE member = tasks.assignee) = 1";
+    let mut database = Database::new(&TABLES);
+    let members = Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(2)).unwrap();
+    Arc::make_mut(members).columns[2].hints.unique_keys = vec![vec![2]];
+    let mut node = Node::new(database, LIMITS);
+    commit(&mut node, [write(0, 1, [1, 7]), write(0, 2, [1, 8]), write(2, 1, [1, 7]), write(2, 2, [2, 8])]);
+    assert_eq!(Client::sync(&mut node, FILTER).ids, Some([1].into()));
+    commit(&mut node, [write(2, 3, [3, 8])]);
+    assert_eq!(Client::sync(&mut node, FILTER).ids, None, "it is answered where Postgres fails");
+}
+
 /// Each of two pages is exactly its own query, so a row that is in neither query cannot be in either page.
 #[test]
 fn two_live_pages_have_every_row_exactly_if_their_queries_do() {

@@ -155,3 +155,13 @@ async fn a_standby_that_was_taken_out_of_the_url_before_its_promotion_is_a_copy(
     // An earlier leader may have had an address of its own for a primary that has only been restarted.
     assert!(comes_to_lead(&start(&world, &copy_of(&world, 2, Kinship::Unknown, ELSEWHERE), None)).await);
 }
+
+/// Each database is behind a proxy on its ingester's own machine, and production's ingester is being restarted.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the other database has taken the log")]
+async fn known_issue_another_database_at_the_same_address_takes_no_log_that_has_no_leader() {
+    let (world, leader, _reader) = production().await;
+    let [.., other] = strangers(&world, PRODUCTION);
+    drop(leader);
+    assert!(!comes_to_lead(&start(&world, &other, None)).await, "the other database has taken the log");
+}

@@ -40,6 +40,28 @@ async fn a_leader_that_cannot_confirm_its_place_falls_silent_until_it_can() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a commit that the promotion lost is broadcast")]
+async fn known_issue_a_leader_that_is_cut_off_broadcasts_nothing_once_a_standby_has_the_log() {
+    let world = World::new(config());
+    let log = world.chain();
+    let leader = Ingester::start(config(), world.database.connection(1), log.clone());
+    until_leading(&leader).await;
+    let (reader, mut own) = (world.reader(), log.follow(None));
+    reader.reach(world.database.commit([])).await;
+    while !matches!(own.next().await, Some(LogEvent::Batch(_))) {}
+    sleep(seconds(1)).await;
+
+    world.memory.medium().cut_off.push(1);
+    let (successor, promoted) = (world.chain(), SourceServer { timeline: 2, started_at: 2 });
+    successor.change_server(successor.tail().await.unwrap().revision, promoted).await.unwrap();
+    let lost = world.database.commit([]);
+    let heard = async {
+        while !matches!(own.next().await.unwrap(), LogEvent::Batch(it) if it.to.frontier() >= lost) {}
+    };
+    assert!(timeout(seconds(60), heard).await.is_err(), "a commit that the promotion lost is broadcast");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_that_has_been_replaced_does_not_confirm_its_head() {
     let (world, leader, _reader) = World::running(config()).await;
     sleep(seconds(1)).await;
