@@ -4,7 +4,7 @@ This page has two lists: [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [t
 
 # The bugs of `e2cbe868`
 
-Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. [Searches of the first fixes](../searches-of-37179653.md) added the 23 in `cluster`, `devices` and `upkeep`. Of those 215, **174 pass and 41 still fail.** Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
+Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. [Searches of the first fixes](../searches-of-37179653.md) added the 23 in `cluster`, `devices` and `upkeep`, and [searches of the next](../searches-of-ccd6d130.md) the 23 in `serving`, `browsers` and `deploys`. Of those 238, **228 pass and 10 still fail.** Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
 
 ## Fixed, with a script that now passes
 
@@ -81,6 +81,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A tab that took over without tickets dropped its rows](tab-that-takes-over-without-tickets-drops-its-rows.md): `clients/tab-that-takes-over-without-tickets-drops-its-rows`
 - [A hash index let a client's time filters scan the table](hash-index-lets-a-client-scan-the-table.md): `clock/hash-index-lets-a-client-scan-the-table`
 - [A key that changed only its text corrupted a relation with a limit](respelled-key-corrupts-a-limited-relation.md): `clock/respelled-key-corrupts-a-limited-relation`
+- [Strangers' rows caused a refetch each second](strangers-rows-cause-a-refetch-each-second.md): `clock/strangers-rows-cause-a-refetch-each-second`
 - [Adding users one by one froze the node](adding-users-one-by-one-freezes-the-node.md): `cluster/adding-users-one-by-one-freezes-the-node`
 - [A crash applied a file that was overtaken](crash-applies-a-file-that-was-overtaken.md): `cluster/crash-applies-a-file-that-was-overtaken`
 - [On a subscriber, a guest got rows from after her access had run out](expired-guest-gets-a-subscribers-later-rows.md): `cluster/expired-permission-admits-replicated-rows`
@@ -188,6 +189,8 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A node with a new database password gave a false reason](new-database-password-locks-a-node-out.md): `restores/new-database-password-locks-a-node-out`
 - [A restored server that took a listed name was never seen](restored-server-behind-a-listed-name-is-never-seen.md): `restores/restored-server-behind-a-listed-name-is-never-seen`
 - [Saved rows stayed hidden after a restore](saved-rows-stay-hidden-after-a-restore.md): `restores/saved-rows-stay-hidden-after-a-restore`
+- [A count with a search made leaving a team late](count-with-a-search-makes-leaving-a-team-late.md): `searches/count-with-a-search-makes-leaving-a-team-late`
+- [Moving projects made filtered windows late](moving-projects-makes-filtered-windows-late.md): `searches/moving-projects-makes-filtered-windows-late`
 - [A lock is taken for a lapse of access](lock-is-taken-for-a-lapse-of-access.md): `serving/lock-is-taken-for-a-lapse-of-access`
 - [A long resume after a lapse never ends](long-resume-after-a-lapse-never-ends.md): `serving/long-resume-after-a-lapse-never-ends`
 - [A long resume by POST starts again at each token](long-resume-by-post-starts-again-at-each-token.md): `serving/long-resume-by-post-starts-again-at-each-token`
@@ -348,6 +351,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 
 ## Tried, and only eased or without success
 
+- [`clock/rows-that-came-due-make-a-resume-slow`](../../tests/known-issues/clock/rows-that-came-due-make-a-resume-slow.mjs) ([notes](rows-that-came-due-make-a-resume-slow.md)). It passed once, narrowly.
 - [`clock/one-users-time-filters-exhaust-memory`](../../tests/known-issues/clock/one-users-time-filters-exhaust-memory.mjs) ([notes](one-users-time-filters-exhaust-memory.md))
 - [`related/hidden-related-rows-put-the-node-out-of-service`](../../tests/known-issues/related/hidden-related-rows-put-the-node-out-of-service.mjs) ([notes](hidden-related-rows-put-the-node-out-of-service.md))
 - [`operator/dump-without-the-engines-schema-does-not-restore`](../../tests/known-issues/operator/dump-without-the-engines-schema-does-not-restore.mjs) ([notes](dump-without-the-engines-schema-does-not-restore.md))
@@ -362,14 +366,15 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [`assumptions/valid-tokens-of-a-jwks-get-401`](../../tests/known-issues/assumptions/valid-tokens-of-a-jwks-get-401.mjs) ([notes](valid-tokens-of-a-jwks-get-401.md))
 - The three bugs of [`pglite-sync`](pglite-after-a-cut-response.md), whose scripts are back in `operations`. No server can mend them.
 
-## Not reached yet
+## Not reached
 
-Each script begins with its bug's cause.
+Every script has been fixed, tried or weighed. These older issues have not. [The README](../../README.md#known-issues) describes those that users can meet.
 
-- [`clock/rows-that-came-due-make-a-resume-slow`](../../tests/known-issues/clock/rows-that-came-due-make-a-resume-slow.mjs)
-- [`clock/strangers-rows-cause-a-refetch-each-second`](../../tests/known-issues/clock/strangers-rows-cause-a-refetch-each-second.mjs)
-- [`searches/count-with-a-search-makes-leaving-a-team-late`](../../tests/known-issues/searches/count-with-a-search-makes-leaving-a-team-late.mjs)
-- [`searches/moving-projects-makes-filtered-windows-late`](../../tests/known-issues/searches/moving-projects-makes-filtered-windows-late.mjs)
+- **Harm and stalls:** K34, K35, K38 to K40, and K51.
+- **Refetches and refusals:** K54 to K57, K59 to K62, K64, and most of K63 and K65. K58 is fixed, and K67.
+- **Lateness:** K68 to K84, and K86.
+- **Weakened promises:** K100 to K104 are not restored.
+- **The checkers:** K89 to K98, but for two of K97's tests. K87 and K88 are mended, and [K109 to K125 were read](../eased-tests.md).
 
 ## Tests that these fixes changed
 
@@ -406,6 +411,7 @@ Each script begins with its bug's cause.
 | The demo's check of scrolling | It stays off the first window's very end, where a colleague's insert moves the list. Under stress the old check failed 2 runs of 21, and the new one none of 41. | yes |
 | The campaign's judge | Four rules were widened to end false alarms, and refetches, 500s and panics are judged more strictly. [Its reader](../eased-tests.md) tightened two rules again. | yes |
 | The move by logical replication, in the source's tests | It uses a real subscription, and expects the former row to be deleted. | yes, but for that count |
+| The story `15_a_window` | It has one read fewer, and the same events. | yes |
 | Four tests of short tokens | Three expected failures became tests. That of a large commit by POST first warms its subscription. | yes |
 
 The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. A script that is `timed` does not fail CI when it passes.

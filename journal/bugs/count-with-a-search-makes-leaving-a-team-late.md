@@ -21,3 +21,7 @@ An aggregate over millions of rows with no tallies may take longer to refetch th
 ## Test
 
 `one_with_a_search_holds_up_its_channel_for_only_some_pages_of_a_large_move` in the serve crate's `aggregates.rs`. It had 32 pages before the fix, and allows 4.
+
+## Second reading
+
+Another model read the change, and found no fault. It did not try to break it on the real system.

@@ -25,3 +25,7 @@ A larger move still makes a window with a rare filter read again, and the window
 ## Test
 
 `filtered_windows_do_not_read_again_for_a_move_of_some_thousand_rows` in the engine's `mass_moves.rs`, which also shows the reads that come without the further rows. Its first version passed without the fix, and was replaced.
+
+## Second reading
+
+Another model read the change, and found no fault. It did not try to break it on the real system.

@@ -25,3 +25,7 @@ Beyond that memory, which holds about 100,000 moved rows, each page still reads 
 ## Test
 
 `the_work_of_a_resume_is_in_proportion_to_the_rows_that_came_due` in the engine's `ticks.rs`. Four times the rows took 13 times the work before the fix.
+
+## Second reading
+
+Another model read the change, and found no fault. It did not try to break it on the real system.

@@ -21,3 +21,7 @@ The tick that meets the refusal makes its readers catch up. A resume that has no
 ## Tests
 
 `ticks_go_round_a_bucket_that_the_store_refuses` and `so_does_a_resume_that_is_the_first_to_meet_it` in the engine's `ticks.rs`. No test has a subquery's value.
+
+## Second reading
+
+Another model read the change, and found no fault. It did not try to break it on the real system.
