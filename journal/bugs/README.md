@@ -309,6 +309,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [An application's `project_id` got a 400](own-parameter-is-taken-for-a-synonym.md)
 - [Saved rows were shown before anything said whose they were](pglite-answers-with-saved-rows-before-the-token.md)
 - [A PGlite store of `e2cbe868` was trusted once](pglite-store-of-e2cbe868-is-trusted-once.md)
+- [A client that polls without `live` was sent net changes long after its first sync](poller-is-sent-net-changes-long-after-its-first-sync.md)
 - [React showed a ready and empty list](react-shows-a-ready-and-empty-list.md)
 - [A ready join lacked its partners](ready-join-lacks-its-partners.md)
 - [A browser could not read why it must refetch](refetch-reason-is-hidden-from-browsers.md)
@@ -421,7 +422,7 @@ The unit test of versions of shapes asks `shapes_after` in place of a deleted fu
 The manual now states these more weakly than at `e2cbe868`. Each buys a right answer with a refusal, a refetch or some size.
 
 - The client takes under 20 KiB, and not 20 KB.
-- A stream that is held up gets no `up-to-date` every 20 s.
+- A stream that is held up gets no `up-to-date` every 20 s. While the leader lags, an idle long poll gets a 503.
 - A new label in the middle of an enum makes some aggregates refetch.
 - Queries that depend on the zone, some tables, and some on-demand filters are refused.
 - A collection is empty and loading after a refetch of 10 s, and fewer guesses are placed in an order.
@@ -468,6 +469,7 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - At a load of 100 to 270, `time.test.ts` timed out once, as did the demo's test, and the campaign's short round with seed 3 gave one `FalseHealth`. Each passed with more processor time. The first needs about half a core, before these fixes and after them, and fails with a sixth. None was changed.
 - The script of `explain`'s indexes failed after their first fix, which is mended.
 - One seed of the fuzzer of deploys did not start its Postgres, and was not run again.
+- `a_catch_up_by_post_keeps_its_progress_from_token_to_token` failed once at a load of over 100, and then passed four times. Probably no page fitted into its tokens of 2 s.
 
 # The bugs found earlier
 
