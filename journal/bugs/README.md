@@ -413,6 +413,7 @@ Every script has been fixed, tried or weighed. These older issues have not. [The
 | The campaign's judge | Four rules were widened to end false alarms, and refetches, 500s and panics are judged more strictly. [Its reader](../eased-tests.md) tightened two rules again. | yes |
 | The move by logical replication, in the source's tests | It uses a real subscription, and expects the former row to be deleted. | yes, but for that count |
 | The story `15_a_window` | It has one read fewer, and the same events. | yes |
+| Two tests of a long resume, in `lapses.rs` | The same history has smaller transactions and pages. One asks for more progress from each token. Both still fail without their fixes. | yes |
 | Four tests of short tokens | Three expected failures became tests. That of a large commit by POST first warms its subscription. | yes |
 
 The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. A script that is `timed` does not fail CI when it passes.
@@ -469,7 +470,7 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - At a load of 100 to 270, `time.test.ts` timed out once, as did the demo's test, and the campaign's short round with seed 3 gave one `FalseHealth`. Each passed with more processor time. The first needs about half a core, before these fixes and after them, and fails with a sixth. None was changed.
 - The script of `explain`'s indexes failed after their first fix, which is mended.
 - One seed of the fuzzer of deploys did not start its Postgres, and was not run again.
-- `a_catch_up_by_post_keeps_its_progress_from_token_to_token` failed once at a load of over 100, and then passed four times. Probably no page fitted into its tokens of 2 s.
+- `a_catch_up_by_post_keeps_its_progress_from_token_to_token` failed once at a load of over 100, and then in every run with a third of a core. [It raced a clock](long-resume-by-post-starts-again-at-each-token.md#test).
 
 # The bugs found earlier
 

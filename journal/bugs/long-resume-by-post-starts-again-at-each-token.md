@@ -26,6 +26,8 @@ One page of a catch-up must fit within a token. A shape that was added with an o
 
 `a_catch_up_by_post_keeps_its_progress_from_token_to_token`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs).
 
+Its first form raced a clock: with a third of a core, one transaction of 2,000 rows outlasted a token, in three runs of three. The same rows now change in 200 transactions. That alone passed without the fix, at one transaction for each token, so a token now counts only if it passes three.
+
 ## Second reading
 
 A second model stalled channels of three shapes, whose tokens ended at different times, over large and small commits. In 110 endings, by WebSocket and POST, no checkpoint was torn or went back, and none had a commit that began over 1.1 s after its shape's token ended.

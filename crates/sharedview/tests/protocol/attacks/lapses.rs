@@ -339,22 +339,27 @@ fn search(shape: &str) -> String {
 }
 
 /// Makes a history that takes the search some seconds to pass, once its subscription has ended. Only the last row matches.
-async fn write_history(world: &World) {
+/// Returns where each of the other transactions ends.
+async fn write_history(world: &World) -> Vec<u64> {
     let has_ended = async || {
         ensure!(world.engine.metric("sharedview_subscriptions").await? == 0.0);
         Ok(())
     };
     eventually("the subscription's end", PATIENCE, has_ended).await.unwrap();
-    for _ in 0..10 {
-        world.sql("UPDATE docs SET body = repeat(md5(body), 8)").await;
+    // Progress is kept only between transactions, so each must fit a token even on a busy machine.
+    let mut ends = Vec::new();
+    for part in (0..20).cycle().take(200) {
+        world.sql(&format!("UPDATE docs SET body = repeat(md5(body), 8) WHERE id % 20 = {part}")).await;
+        ends.push(world.postgres.end_of_log().await.unwrap());
     }
     world.sql("INSERT INTO docs VALUES (0, 'word 1 ')").await;
+    ends
 }
 
 /// The first answer comes too late for the token that asked.
 #[tokio::test]
 async fn a_resume_after_a_lapse_keeps_its_progress_from_token_to_token() {
-    let flags = ["--jwt-secret", KEY, "--linger", "1s"];
+    let flags = ["--jwt-secret", KEY, "--linger", "1s", "--page-bytes", "64KiB"];
     let (world, _file) = world_with(SHAPES, &format!("{DOCS}; {SEARCHED}"), &flags).await;
     let (path, member) =
         (search("docs"), |lifetime| bearer(&world, &token(get_current_timestamp(), lifetime)));
@@ -378,11 +383,11 @@ async fn a_resume_after_a_lapse_keeps_its_progress_from_token_to_token() {
 
 #[tokio::test]
 async fn a_catch_up_by_post_keeps_its_progress_from_token_to_token() {
-    let flags = ["--jwt-secret", KEY, "--linger", "1s"];
+    let flags = ["--jwt-secret", KEY, "--linger", "1s", "--page-bytes", "64KiB"];
     let (world, _file) = world_with(SHAPES, &format!("{DOCS}; {SEARCHED}"), &flags).await;
     let path = search("own");
     let first = bearer(&world, &token(get_current_timestamp(), 3600)).get(&format!("{path}&offset=-1")).await;
-    write_history(&world).await;
+    let ends = write_history(&world).await;
     let shapes = json!([{ "id": 0, "url": path, "handle": first.header("electric-handle") }]);
     let (mut cursor, mut fruitless) = (first.synced_through().unwrap(), 0);
     loop {
@@ -397,7 +402,9 @@ async fn a_catch_up_by_post_keeps_its_progress_from_token_to_token() {
             }
         }
         assert_eq!(channel.ended[&0]["status"], 401);
-        fruitless = if cursor > from { 0 } else { fruitless + 1 };
+        // The first page always has a checkpoint, so its transaction proves nothing.
+        let passed = ends.iter().filter(|end| (from..cursor).contains(end)).count();
+        fruitless = if passed > 2 { 0 } else { fruitless + 1 };
         assert!(fruitless < MOST_FRUITLESS, "it gets no further");
     }
 }
