@@ -299,6 +299,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A seventeenth pool made the cluster forget the first](many-files-in-one-cluster.md)
 - [A mark for `CLUSTER` that is taken back costs a refetch (open)](mark-for-cluster-that-is-taken-back-costs-a-refetch.md)
 - [A subscriber lost the shapes in force, or stopped at their next change](move-by-logical-replication-loses-the-shapes.md)
+- [A new node vouched for one that nobody could call](new-node-vouches-for-an-unreachable-one.md)
 - [A node that moves with a new file no longer follows its fellows](node-that-moves-with-a-new-file-leaves-its-fellows.md)
 - [A tab of the earlier build overtakes a new tab's writes](old-tab-overtakes-a-new-tabs-write.md)
 - [One locked table hides a revocation from PGlite](one-locked-table-hides-a-revocation-from-pglite.md)
@@ -470,6 +471,7 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - At a load of 100 to 270, `time.test.ts` timed out once, as did the demo's test, and the campaign's short round with seed 3 gave one `FalseHealth`. Each passed with more processor time. The first needs about half a core, before these fixes and after them, and fails with a sixth. None was changed.
 - The script of `explain`'s indexes failed after their first fix, which is mended.
 - One seed of the fuzzer of deploys did not start its Postgres, and was not run again.
+- `.ci/run` at `382de411` failed in a test of an unreachable leader, for [a real bug](new-node-vouches-for-an-unreachable-one.md).
 - `a_catch_up_by_post_keeps_its_progress_from_token_to_token` failed once at a load of over 100, and then in every run with a third of a core. [It raced a clock](long-resume-by-post-starts-again-at-each-token.md#test).
 
 # The bugs found earlier

@@ -193,22 +193,33 @@ impl Links {
         }
     }
 
+    /// It is false if some peer has failed to call this node, and none can. One that has yet to hear of it has no say.
+    async fn may_be_reached(&self, turn: usize) -> bool {
+        let verdict = async |peer: MemberInfo| match self.ask(&peer, NodeRequest::Reaches(self.id)).await {
+            Some(NodeReply::Reaches(reaches)) => reaches,
+            // A build that cannot read the question gives this node the benefit of the doubt.
+            _ => Some(self.answers(&peer).await),
+        };
+        let peers = self.others(self.roster.awake());
+        if peers.is_empty() || verdict(peers[turn % peers.len()].clone()).await == Some(true) {
+            return true;
+        }
+        let (mut verdicts, mut has_failed) =
+            (FuturesUnordered::from_iter(peers.into_iter().map(verdict)), false);
+        while let Some(reaches) = verdicts.next().await {
+            if reaches == Some(true) {
+                return true;
+            }
+            has_failed |= reaches.is_some();
+        }
+        !has_failed
+    }
+
     async fn watch_own_address(&self) {
         let mut failing_since = None;
         for turn in 0..usize::MAX {
             sleep(ROUND).await;
-            // A build that cannot read the question gives this node the benefit of the doubt.
-            let may_reach = async |peer: MemberInfo| match self.is_reached_by(self.id, &peer).await {
-                Some(reaches) => reaches,
-                None => self.answers(&peer).await,
-            };
-            let peers = self.others(self.roster.awake());
-            let is_fine = self.roster.is_silent(self.id)
-                || peers.is_empty()
-                || may_reach(peers[turn % peers.len()].clone()).await
-                || FuturesUnordered::from_iter(peers.into_iter().map(may_reach))
-                    .any(std::future::ready)
-                    .await;
+            let is_fine = self.roster.is_silent(self.id) || self.may_be_reached(turn).await;
             failing_since = (!is_fine).then(|| failing_since.unwrap_or_else(Instant::now));
             self.findings.lock().is_unreached =
                 failing_since.is_some_and(|since| since.elapsed() >= UNREACHED_TOLERANCE);

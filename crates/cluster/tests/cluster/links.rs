@@ -29,6 +29,8 @@ struct Network {
     older_builds: Vec<usize>,
     /// They take no calls, and so do not announce themselves.
     callers_only: Vec<usize>,
+    /// They have yet to hear of the others.
+    newcomers: Vec<usize>,
 }
 
 impl Network {
@@ -83,9 +85,12 @@ async fn start(network: Network) -> Arc<Mutex<Network>> {
         tokio::spawn(async move {
             let announce = |announcement: &Announcement| {
                 let network = port.1.lock();
-                for ((_, roster, _), server) in network.nodes.iter().zip(network.servers) {
+                for (hearer, ((_, roster, _), server)) in
+                    network.nodes.iter().zip(network.servers).enumerate()
+                {
                     if network.has_route(network.servers[number], server)
                         && !network.callers_only.contains(&number)
+                        && (hearer == number || !network.newcomers.contains(&hearer))
                     {
                         roster.hear(announcement.clone());
                     }
@@ -124,6 +129,16 @@ async fn a_standby_is_preferred_only_if_most_nodes_can_call_it_and_not_the_leade
         sleep(5 * SECOND).await;
         assert!(findings().concat().is_empty());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_not_heard_of_another_does_not_vouch_for_it() {
+    let network = start(Network { newcomers: vec![1], ..Network::default() }).await;
+    sleep(10 * SECOND).await;
+    assert!(network.lock().those(Links::is_unreached).is_empty());
+    network.lock().cut = Vec::from_iter((0..NODES).map(|caller| (caller, 0)));
+    sleep(10 * SECOND).await;
+    assert_eq!(network.lock().those(Links::is_unreached), [0]);
 }
 
 #[tokio::test(start_paused = true)]
