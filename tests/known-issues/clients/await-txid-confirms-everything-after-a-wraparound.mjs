@@ -6,12 +6,9 @@
 // Trigger: the counter passes 2^32. Control: the same page just before that.
 // Cause: `snapshot-end` has 32-bit ids (`Snapshot::for_clients` in crates/serve/src/snapshot.rs). The collection keeps it for ever, and takes
 // every id below its `xmin`, about 4,294,967,000, for visible. `for_clients` thinks only of a snapshot taken after the wraparound.
-import { createRequire } from 'node:module';
 import { Postgres, env, sleep, until } from '../lib.mjs';
 import { broken, engine, verdict } from '../common.mjs';
-const require = createRequire(`${env.CLIENTS}/package.json`),
-  { createCollection } = require('@tanstack/db'),
-  { electricCollectionOptions } = require('@tanstack/electric-db-collection');
+import { follow } from './support.mjs';
 env.XID = String(2 ** 32 - 2000);
 env.PG_BIN = env.FULL_PG_BIN; // an old database, made with pg_resetwal
 const pg = new Postgres(),
@@ -19,26 +16,7 @@ const pg = new Postgres(),
 const node = await engine(pg.url('app'));
 await until(async () => (await node.shape({ table: 'tasks' })).text.includes('snapshot-end'), 30000);
 await sleep(1000);
-const tasks = createCollection(
-  electricCollectionOptions({
-    getKey: (row) => row.id,
-    shapeOptions: { url: `http://127.0.0.1:${node.port}/v1/shape`, params: { table: 'tasks' }, onError: () => ({}) },
-  }),
-);
-tasks.subscribeChanges(() => {});
-await tasks.preload();
-
-async function isConfirmedEarly(id) {
-  await db.query(`INSERT INTO tasks VALUES (${id})`);
-  if (!(await until(() => tasks.has(id), 30000))) broken('the collection gets no changes');
-  const xid = Number(await db.one(`BEGIN; INSERT INTO tasks VALUES (${-id}); SELECT pg_current_xact_id()::xid::text`));
-  const isConfirmed = await tasks.utils.awaitTxId(xid, 2000).then(
-    () => true,
-    () => false,
-  );
-  await db.query('ROLLBACK');
-  return isConfirmed && `awaitTxId(${xid}) resolved while that transaction was open, and it was then rolled back`;
-}
-if (await isConfirmedEarly(1)) broken('the control failed');
+const isConfirmedEarly = await follow(node);
+if (await isConfirmedEarly(db, 1)) broken('the control failed');
 for (let n = 0; n < 2100; n++) await db.query('INSERT INTO other VALUES (1)');
-verdict(await isConfirmedEarly(2));
+verdict(await isConfirmedEarly(db, 2));

@@ -8,12 +8,9 @@
 // ids below `xmin` (crates/http/src/stream/framer.rs), and nothing takes Postgres's counter past the ids of the former history.
 import { execFileSync } from 'node:child_process';
 import fs from 'node:fs';
-import { createRequire } from 'node:module';
-import { Postgres, env, sleep, until } from '../lib.mjs';
+import { Postgres, sleep, until } from '../lib.mjs';
 import { broken, engine, verdict } from '../common.mjs';
-const require = createRequire(`${env.CLIENTS}/package.json`),
-  { createCollection } = require('@tanstack/db'),
-  { electricCollectionOptions } = require('@tanstack/electric-db-collection');
+import { follow } from './support.mjs';
 const pg = new Postgres();
 let db = await pg.database('app', 'CREATE TABLE tasks (id int PRIMARY KEY); CREATE TABLE other (n int)');
 const node = await engine(pg.url('app')),
@@ -30,30 +27,11 @@ for (let n = 0; n < 500; n++) await db.query('INSERT INTO other VALUES (1)');
 await db.query('INSERT INTO tasks VALUES (1)');
 await until(async () => (await node.shape({ table: 'tasks' })).text.includes('"id":"1"'), 30000);
 await sleep(2000);
-const tasks = createCollection(
-  electricCollectionOptions({
-    getKey: (row) => row.id,
-    shapeOptions: { url: `http://127.0.0.1:${node.port}/v1/shape`, params: { table: 'tasks' }, onError: () => ({}) },
-  }),
-);
-tasks.subscribeChanges(() => {});
-await tasks.preload();
-
-async function isConfirmedEarly(id) {
-  await db.query(`INSERT INTO tasks VALUES (${id})`);
-  if (!(await until(() => tasks.has(id), 90000))) broken('the collection did not recover');
-  const xid = Number(await db.one(`BEGIN; INSERT INTO tasks VALUES (${-id}); SELECT pg_current_xact_id()::xid::text`));
-  const isConfirmed = await tasks.utils.awaitTxId(xid, 2000).then(
-    () => true,
-    () => false,
-  );
-  await db.query('ROLLBACK');
-  return isConfirmed && `awaitTxId(${xid}) resolved while that transaction was open, and it was then rolled back`;
-}
+const isConfirmedEarly = await follow(node);
 await restart();
-if (await isConfirmedEarly(2)) broken('the control failed');
+if (await isConfirmedEarly(db, 2)) broken('the control failed');
 await restart(() => {
   fs.rmSync(pg.data, { recursive: true });
   execFileSync('cp', ['-a', backup, pg.data]);
 });
-verdict(await isConfirmedEarly(3));
+verdict(await isConfirmedEarly(db, 3));

@@ -164,25 +164,31 @@ async fn a_member_resumes_across_a_restart_and_with_a_new_token_or_ticket() {
     }
 }
 
+impl Member {
+    async fn subset(&self, place: &str) -> Page {
+        self.get(&format!("log=changes_only&subset__where=true&{place}")).await
+    }
+
+    /// Asks for the subset again, with the handle that a response gave.
+    async fn answer(&self, to: &Page, expired: &str, offset: &str) -> Page {
+        let handle = to.header("electric-handle");
+        self.subset(&format!("offset={offset}&handle={handle}&expired_handle={expired}")).await
+    }
+}
+
 /// Electric's client takes the handle of a 409, and keeps the offset that another subset has given it meanwhile.
 #[tokio::test]
 async fn an_offer_that_comes_late_costs_no_refetch() {
     let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
     let member = Member::new(&world, Way::Token, "owner");
-    let subset =
-        async |more: String| member.get(&format!("log=changes_only&subset__where=true&{more}")).await;
-    let answer = async |to: &Page, expired: &str, offset: &str| {
-        subset(format!("offset={offset}&handle={}&expired_handle={expired}", to.header("electric-handle")))
-            .await
-    };
-    let offer = subset("offset=now".into()).await;
-    let (confirmed, first) = (answer(&offer, "", "now").await, offer.header("electric-handle"));
-    let rows = answer(&confirmed, first, "now").await;
+    let offer = member.subset("offset=now").await;
+    let (confirmed, first) = (member.answer(&offer, "", "now").await, offer.header("electric-handle"));
+    let rows = member.answer(&confirmed, first, "now").await;
     delete_the_salaries(&world, Way::Token).await;
-    let late = subset("offset=now".into()).await;
-    let settled = answer(&late, first, "now").await;
+    let late = member.subset("offset=now").await;
+    let settled = member.answer(&late, first, "now").await;
     for (last, expired) in [(&late, first), (&settled, late.header("electric-handle"))] {
-        let reply = answer(last, expired, rows.header("electric-offset")).await;
+        let reply = member.answer(last, expired, rows.header("electric-offset")).await;
         assert_eq!(ids(&member.get(&format!("log=changes_only&{}", reply.place())).await.messages()), [2]);
     }
 }
@@ -193,19 +199,13 @@ async fn an_offer_that_comes_late_costs_no_refetch() {
 async fn known_issue_two_offers_that_come_late_cost_no_refetch() {
     let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
     let member = Member::new(&world, Way::Token, "owner");
-    let subset =
-        async |more: String| member.get(&format!("log=changes_only&subset__where=true&{more}")).await;
-    let answer = async |to: &Page, expired: &str, offset: &str| {
-        subset(format!("offset={offset}&handle={}&expired_handle={expired}", to.header("electric-handle")))
-            .await
-    };
-    let offer = subset("offset=now".into()).await;
-    let (confirmed, first) = (answer(&offer, "", "now").await, offer.header("electric-handle"));
-    let rows = answer(&confirmed, first, "now").await;
+    let offer = member.subset("offset=now").await;
+    let (confirmed, first) = (member.answer(&offer, "", "now").await, offer.header("electric-handle"));
+    let rows = member.answer(&confirmed, first, "now").await;
     delete_the_salaries(&world, Way::Token).await;
-    let (second, third) = (subset("offset=now".into()).await, subset("offset=now".into()).await);
-    assert_eq!(answer(&second, first, "now").await.status, 409);
-    let reply = answer(&third, second.header("electric-handle"), rows.header("electric-offset")).await;
+    let (second, third) = (member.subset("offset=now").await, member.subset("offset=now").await);
+    assert_eq!(member.answer(&second, first, "now").await.status, 409);
+    let reply = member.answer(&third, second.header("electric-handle"), rows.header("electric-offset")).await;
     let stream = member.get(&format!("log=changes_only&{}", reply.place())).await;
     assert!(
         stream.status == 200,
