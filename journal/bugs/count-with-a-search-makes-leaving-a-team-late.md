@@ -24,4 +24,8 @@ An aggregate over millions of rows with no tallies may take longer to refetch th
 
 ## Second reading
 
-Another model read the change, and found no fault. It did not try to break it on the real system.
+Another model read the change, and found no fault.
+
+A further model found a cost on the real system, which is open and has no test. If large moves come about as fast as a first sync, the count refetches again and again, and has no rows meanwhile. With 150,000 of 500,000 tasks moving each second, it showed one value in 30 moves, and three in a second run. Before the fix it showed them all. It is right once the moves stop. Moves four seconds apart, moves of 30,000 tasks, and updates of 30,000 tasks did no harm.
+
+Sparing a count that has yet to join its channel was weighed, and not built. It would still refetch at the first move after it joined.

@@ -39,3 +39,5 @@ Postgres shows no session another's settings, and the WAL does not have them, so
 Another model compared about 70 more filters with Postgres in Sydney's zone, and each was right or refused. No value was printed in a local zone across five reloads. Clients of `e2cbe868` that stayed connected through the upgrade got the 400, as did one behind an edge when the zone changed. Two things were wrong, and are fixed: [the engine's own zone hid the server's](engines-own-zone-hides-the-servers.md), and [one refusal's advice could not be followed](advice-for-a-truncated-date-is-refused.md). The refusal of an aggregate still names `where` as its parameter.
 
 The changed tests are as strict as before. The differential test and the test of formats only gained a check, and the clock's test escapes its URLs as it did.
+
+A further model tried the rule for roles that write. A superuser whose zone is `utc` changes nothing. One whose zone is Berlin's turns a named shape with `now() - interval '7 days'` into a 400, though nodes still start and take a new file. The monitor's query first asked about every column for each reader that has a zone. With 10,000 tables and 30 such readers, that took up to 2.2 s each round, and the monitor waits for only 10 s. It now asks about one table for each owner and set of grants, which took 45 ms. No test counts that work.

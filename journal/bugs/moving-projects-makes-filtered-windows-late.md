@@ -28,4 +28,6 @@ A larger move still makes a window with a rare filter read again, and the window
 
 ## Second reading
 
-Another model read the change, and found no fault. It did not try to break it on the real system.
+Another model read the change, and found no fault.
+
+A further model followed 64 clients of filtered windows, time filters and subqueries through random moves, absences and a restart. In three runs, two with small pages and one of those with a small `--group-bytes`, each client ended with Postgres's rows. It did not check the states between. The changed story has one read fewer and the same events, and is as strict as before.

@@ -28,4 +28,6 @@ Beyond that memory, which holds about 100,000 moved rows, each page still reads 
 
 ## Second reading
 
-Another model read the change, and found no fault. It did not try to break it on the real system.
+Another model read the change, and found no fault.
+
+A further model found no wrong rows and no endless catch-up in [three runs on the real system](moving-projects-makes-filtered-windows-late.md#second-reading).

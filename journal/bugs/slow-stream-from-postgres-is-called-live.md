@@ -27,3 +27,7 @@ A sync, and changes that come late, still end with `up-to-date` at the position 
 ## Tests
 
 `a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is` and `an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_postgres_is_behind` in the protocol tests. `known_issue_a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind` shows what is left.
+
+## Second reading
+
+Another model kept 20 idle long polls on one node: on a quiet database, beside a large open transaction and another database's writes, and under about 3,000 rows a second. All 134 ended on time with a 200. It tried no cluster, and no event stream.

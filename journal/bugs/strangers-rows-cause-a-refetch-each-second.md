@@ -24,4 +24,6 @@ The tick that meets the refusal makes its readers catch up. A resume that has no
 
 ## Second reading
 
-Another model read the change, and found no fault. It did not try to break it on the real system.
+Another model read the change, and found no fault.
+
+A further model found no wrong rows and no endless catch-up in [three runs on the real system](moving-projects-makes-filtered-windows-late.md#second-reading).
