@@ -261,6 +261,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A client stayed shut out of PGlite](client-stays-shut-out-of-pglite.md)
 - [A subscriber that began from a full copy stopped for ever](copied-subscriber-stops.md)
 - [A count by an enum ignored a guess that emptied its only group](count-by-an-enum-ignores-a-guess.md)
+- [A count with a search is blank under repeated moves (open)](count-with-a-search-is-blank-under-repeated-moves.md)
 - [A column of the demo ended at 1,000 cards](demo-column-ends-at-a-thousand-cards.md)
 - [The demo hid the failures of its API](demo-hides-failures-of-its-api.md)
 - [The demo lost an edited title](demo-loses-an-edited-title.md)
@@ -414,7 +415,7 @@ Every script has been fixed, tried or weighed. These older issues have not. [The
 | The campaign's judge | Four rules were widened to end false alarms, and refetches, 500s and panics are judged more strictly. [Its reader](../eased-tests.md) tightened two rules again. | yes |
 | The move by logical replication, in the source's tests | It uses a real subscription, and expects the former row to be deleted. | yes, but for that count |
 | The story `15_a_window` | It has one read fewer, and the same events. | yes |
-| Two tests of a long resume, in `lapses.rs` | The same history has smaller transactions and pages. One asks for more progress from each token. Both still fail without their fixes. | yes |
+| Two tests of a long resume, in `lapses.rs` | The same history has smaller transactions and pages. One asks for more progress from each token. Both still fail without their fixes. | yes: the assertions are as strict, and **the workload is easier** |
 | Four tests of short tokens | Three expected failures became tests. That of a large commit by POST first warms its subscription. | yes |
 
 The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. A script that is `timed` does not fail CI when it passes.
