@@ -16,7 +16,7 @@ The handler had the connection, and only a comment said that it must not end the
 
 ## Cost and limits
 
-A handler fails, and its write is tried again, if it ends a transaction that it has not begun, or asks for another isolation level. The text is read as with `standard_conforming_strings` on. The test sends a query builder's statements, and runs no query builder.
+A handler fails, and its write is tried again, if it ends a transaction that it has not begun. The text is read as with `standard_conforming_strings` on. The test sends a query builder's statements, and runs no query builder.
 
 ## Tests
 
@@ -24,4 +24,4 @@ In `clients/typescript/test/live/guesses.test.ts`: "a handler's own transaction 
 
 ## Second reading
 
-Another model ran the transactions of Drizzle, Kysely and Knex in handlers. Commits, refusals, caught errors and their own nested transactions work. It found [two faults of `ROLLBACK`](handlers-rollback-undoes-another-transaction.md). Asking for `SERIALIZABLE` fails the write at every try. By our reading it did so before, too.
+Another model ran the transactions of Drizzle, Kysely and Knex in handlers. Commits, refusals, caught errors and their own nested transactions work. It found [two faults of `ROLLBACK`](handlers-rollback-undoes-another-transaction.md). Asking for `SERIALIZABLE` failed the write at every try, which [is fixed](handlers-rollback-undoes-another-transaction.md#isolation-levels).

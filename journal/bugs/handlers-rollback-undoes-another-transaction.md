@@ -18,8 +18,24 @@ If a handler rolls back a transaction that has overlapped another, and then retu
 
 ## Cost and limits
 
-A second `BEGIN` inside the first cannot be told from an overlap, so a handler that catches its failure fails too. Query builders' own nested transactions use savepoints, and work. A plain statement that runs beside a transaction is still undone with it, as on any single connection.
+A second `BEGIN` inside the first cannot be told from an overlap, so a handler that catches its failure fails too. Query builders' own nested transactions use savepoints, and work.
+
+## A statement beside a transaction
+
+A plain statement of another branch was still undone by the rollback, and the write was confirmed without it.
+
+All branches share one connection, and an asynchronous context cannot tell them apart, since it does not pass from a `begin()` to its caller. But a statement surely belongs to the open transaction if the result of the one before has woken its sender, and nothing else is running. If a transaction had any other statement and is rolled back, and the handler then returns, the write fails with an error that says what to change.
+
+That also fails a handler with one branch, if its transaction waits for another service before a statement, or sends two at once, and it goes on after the rollback. The write stays pending. To fail every handler that goes on after a rollback would be simpler, and would end the ordinary `try` around a transaction. A `ROLLBACK TO` of the handler's own savepoint is passed on, and does what it does on any connection.
+
+Statements with a callback, as Knex sends them, were not followed to their end. They now are.
+
+## Isolation levels
+
+A handler that asked for `SERIALIZABLE` failed at every try, since a level cannot change within a transaction. The write now begins again at the level that is asked for, or the strictest of several. So the part of the handler before that request runs twice. A serialization failure ends the attempt, since the handler's own retry would have the same snapshot, and the client tries again.
+
+A draft sent Knex's `BEGIN` unchanged in the second run, because `RegExp(pattern)` is not a copy and kept its place. We ran Drizzle, Kysely and Knex by hand, with a caught failure, a statement beside a transaction, and `SERIALIZABLE`.
 
 ## Tests
 
-In `clients/typescript/test/live/guesses.test.ts`: "a handler's ROLLBACK neither undoes another of its transactions in silence, nor hides why it gave up".
+In `clients/typescript/test/live/guesses.test.ts`: "a handler's ROLLBACK neither undoes another of its transactions in silence, nor hides why it gave up", and the three tests after it.

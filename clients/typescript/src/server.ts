@@ -2,6 +2,7 @@
 
 import { Refusal, type SentWrite } from "./writes/api.js"
 import { isRejection, reasonFor, runHandler } from "./writes/handling.js"
+import { OtherIsolation } from "./writes/nesting.js"
 
 export { Refusal, type SentWrite }
 
@@ -56,11 +57,12 @@ export async function applyWrite(
   const ignore = () => {}
   database.on("error", ignore)
 
-  async function transact(reason: string | undefined) {
-    await database.query("BEGIN")
+  async function transact(reason: string | undefined, level?: string): Promise<void> {
+    await database.query(level ? `BEGIN ISOLATION LEVEL ${level}` : "BEGIN")
     const settings = await database.query(
       `SELECT current_setting('lock_timeout') AS former, set_config('lock_timeout', $1, true),
-         CASE current_setting($2) WHEN '0' THEN set_config($2, $3, true) END AS idle`,
+         CASE current_setting($2) WHEN '0' THEN set_config($2, $3, true) END AS idle,
+         current_setting('transaction_isolation') AS level`,
       [LOCK_TIME, "idle_in_transaction_session_timeout", IDLE_TIME],
     )
     // The update locks the row, so a repeat of the write waits here for the first to end.
@@ -84,8 +86,16 @@ export async function applyWrite(
     if (reason === undefined) {
       // While a new version is being deployed, another server may know it.
       if (!Object.hasOwn(handlers, name)) throw new Error(`there is no handler for the write ${name}`)
+      const isolation = { level: `${settings.rows[0]!.level}`, isAsked: level !== undefined }
       // A limit that the app has set itself must still end a handler that hangs.
-      await runHandler(database, (lent) => handlers[name]!(lent, args, user), settings.rows[0]!.idle !== null)
+      const keepsAlive = settings.rows[0]!.idle !== null
+      try {
+        await runHandler(database, (lent) => handlers[name]!(lent, args, user), isolation, keepsAlive)
+      } catch (error) {
+        if (!(error instanceof OtherIsolation)) throw error
+        await database.query("ROLLBACK")
+        return transact(reason, error.level)
+      }
     }
     await database.query("COMMIT")
   }

@@ -1,7 +1,12 @@
 // On the API's side: keeps a handler's statements inside its transaction, and tells a rejected write from a passing fault.
 
 import type { Connection } from "../server.js"
-import { Nesting, UNDO } from "./nesting.js"
+import { type Isolation, Nesting, UNDO } from "./nesting.js"
+
+declare const process: { nextTick(callback: () => void): void }
+
+type Statement = string | { text?: string }
+type Callback = (error: unknown, result?: unknown) => void
 
 /** What node-postgres says of an error. */
 interface Failure {
@@ -15,6 +20,11 @@ interface Failure {
 
 /** In milliseconds. */
 const HEARTBEAT = 5000
+const BEAT = ";"
+const IN_DOUBT =
+  "a ROLLBACK may have undone another part of the handler. To go on after one, send the transaction's statements " +
+  "one at a time, with nothing beside it, and wait for nothing else between them"
+const SERIALIZATION_FAILURE = "40001"
 const IN_FAILED_TRANSACTION = "25P02"
 const NO_SUCH_SAVEPOINT = "3B001"
 /**
@@ -58,19 +68,30 @@ export function isRejection(error: Failure | undefined): boolean {
 export async function runHandler(
   database: Connection,
   handle: (lent: Connection) => unknown,
+  isolation: Isolation,
   keepsAlive: boolean,
 ): Promise<void> {
   const running = new Set<Promise<unknown>>()
   let failure: Failure | undefined
+  /** Why only a new transaction can do the write, whatever the handler makes of that. */
+  let fatal: unknown
   let isOver = false
-  const nesting = new Nesting()
+  /** Whether the code that is running was woken by a statement's result. */
+  let isAnswering = false
+  const nesting = new Nesting(isolation)
 
   /** node-postgres also takes an object with a `text`, which is what query builders pass. */
-  function send(sql: string | { text?: string }, ...rest: [unknown[]?]) {
+  function send(sql: Statement, rest: unknown[]) {
     const given = typeof sql === "string" ? sql : sql?.text
-    const text = given && nesting.rewrite(given)
+    let text: string | undefined
+    try {
+      text = given && nesting.rewrite(given, given === BEAT || (isAnswering && running.size === 0))
+    } catch (error) {
+      fatal = error
+      return Promise.reject(error)
+    }
     const confined = text === given ? sql : typeof sql === "string" ? text : { ...sql, text }
-    const result = database.query(confined as string, ...rest)
+    const result = database.query(confined as string, ...(rest as []))
     if (!text?.trimStart().startsWith(UNDO)) return result
     // A `catch` may roll back what has not begun. That fails the write, and must not hide what the handler then throws.
     return Promise.resolve(result).catch((error: Failure) => {
@@ -80,29 +101,35 @@ export async function runHandler(
     })
   }
 
-  const query: Connection["query"] = (sql, ...rest) => {
-    const result = isOver ? Promise.reject(new Error("the write's transaction has ended")) : send(sql, ...rest)
-    const ended: Promise<unknown> = Promise.resolve(result)
-      .catch((error: Failure) => {
-        if (error?.code !== IN_FAILED_TRANSACTION) failure = error
-      })
-      .finally(() => running.delete(ended))
+  function query(sql: Statement, ...rest: unknown[]) {
+    // Knex passes a callback, and node-postgres would then return nothing that says how the statement ends.
+    const callback = typeof rest.at(-1) === "function" && !Object(sql).submit ? (rest.pop() as Callback) : undefined
+    const result = isOver || fatal ? Promise.reject(new Error("the write's transaction has ended")) : send(sql, rest)
+    const end = (error?: Failure) => {
+      running.delete(ended)
+      if (error && error.code !== IN_FAILED_TRANSACTION) failure = error
+      if (error?.code === SERIALIZATION_FAILURE) fatal ??= error
+      isAnswering = nesting.isOpen
+      // This comes after all that the result wakes, and before any timer or other reply.
+      if (isAnswering) process.nextTick(() => (isAnswering = false))
+    }
+    const ended: Promise<void> = Promise.resolve(result).then(() => end(), end)
     running.add(ended)
-    return result
+    return callback ? void Promise.resolve(result).then((it) => callback(null, it), callback) : result
   }
 
-  const heartbeat = setInterval(() => keepsAlive && running.size === 0 && query(";"), HEARTBEAT)
+  const heartbeat = setInterval(() => keepsAlive && running.size === 0 && query(BEAT), HEARTBEAT)
   try {
     await handle(new Proxy(database, { get: (target, name) => (name === "query" ? query : Reflect.get(target, name)) }))
     // Statements that the handler has not awaited are part of the write, and so are those that they lead to.
     while (running.size > 0) await Promise.all(running).then(() => new Promise((resolve) => setTimeout(resolve)))
     isOver = true
+    if (fatal) throw fatal
     // If a failure that the handler caught has aborted the transaction, this says so. `COMMIT` would roll back in silence.
     if (failure) await database.query("SELECT")
-    if (nesting.isInDoubt)
-      throw new Error("a handler that goes on after a ROLLBACK must run its transactions one at a time")
+    if (nesting.isInDoubt) throw new Error(IN_DOUBT)
   } catch (error) {
-    throw (error as Failure | undefined)?.code === IN_FAILED_TRANSACTION ? (failure ?? error) : error
+    throw fatal ?? ((error as Failure | undefined)?.code === IN_FAILED_TRANSACTION ? (failure ?? error) : error)
   } finally {
     clearInterval(heartbeat)
     isOver = true

@@ -8,52 +8,91 @@ const TOKEN = RegExp(
   String.raw`--[^\n\r]*|/\*|e'(?:[^'\\]+|\\.|'')*'?|'[^']*'?|"[^"]*"?|\$(?:${NAME})?\$|${NAME}[\w$\x80-\uffff]*|\S`,
   "gis",
 )
-const CONTROL = /^(begin|start|commit|end|rollback|abort|prepare)$/i
+const CONTROL = /^(begin|start|commit|end|rollback|abort|prepare|set)$/i
+const LEVELS = ["read uncommitted", "read committed", "repeatable read", "serializable"]
+const MODE = RegExp(`isolation level (${LEVELS.join("|")})|(?:not )?deferrable`, "g")
 
 /** What a `ROLLBACK` becomes. */
 export const UNDO = `ROLLBACK TO ${SAVEPOINT}; RELEASE ${SAVEPOINT}`
 
+/** The isolation level of a write's transaction. */
+export interface Isolation {
+  readonly level: string
+  /** Whether a handler has asked for it. If not, it is the connection's default. */
+  readonly isAsked: boolean
+}
+
+/** A level cannot change within a transaction, so the write must begin again. */
+export class OtherIsolation extends Error {
+  constructor(readonly level: string) {
+    super(`the write begins again, at the isolation level ${level}`)
+  }
+}
+
 /** The transactions of one run of a handler. */
 export class Nesting {
-  /** Whether one was rolled back that had overlapped another. They share a connection, so it may have undone the wrong work. */
+  /** Whether one was rolled back that may have had another branch's statements, since all share a connection. */
   isInDoubt = false
   #open = 0
-  #haveOverlapped = false
+  #isShared = false
 
-  /** Postgres then judges the rest: to end what the handler has not begun, or to change the isolation level, fails the write. */
-  rewrite(sql: string): string {
+  constructor(private readonly isolation: Isolation) {}
+
+  get isOpen(): boolean {
+    return this.#open > 0
+  }
+
+  /**
+   * Postgres then judges the rest: to end what the handler has not begun fails the write. A statement is known to belong to
+   * the open transaction only if it `follows`, as the handler's immediate answer to the result of the one before.
+   */
+  rewrite(sql: string, follows: boolean): string {
     let [result, at] = ["", 0]
+    const mayBeForeign = this.isOpen && !follows
     for (const { words, start, end } of controlsIn(sql)) {
       const text = this.#replacementOf(words.join(" ").toLowerCase())
       if (text) [result, at] = [result + sql.slice(at, start) + text, end]
     }
+    this.#isShared ||= mayBeForeign && !result.trimStart().startsWith(UNDO)
     return result + sql.slice(at)
   }
 
   #replacementOf(statement: string): string | undefined {
     const [, verb, rest = ""] = /^(\w+)(?: work\b| transaction\b)? ?(.*)/s.exec(statement)!
-    if (verb === "begin" || verb === "start") return rest ? `${this.#begin()}; SET TRANSACTION ${rest}` : this.#begin()
+    if (verb === "set") return /^set transaction (?!snapshot)/.test(statement) ? this.#set(rest) : undefined
+    if (verb === "begin" || verb === "start") return rest ? `${this.#begin()}; ${this.#set(rest)}` : this.#begin()
     if (verb === "prepare") return /^prepare transaction (?!as\b|\()/.test(statement) ? FAILURE : undefined
     if (!/^(and (no )?chain)?$/.test(rest)) return
     const end = this.#end(verb === "rollback" || verb === "abort")
     return rest === "and chain" ? `${end}; ${this.#begin()}` : end
   }
 
+  /** Of several levels, the strictest serves all. `DEFERRABLE` means nothing in a transaction that writes. */
+  #set(modes: string): string {
+    const { level, isAsked } = this.isolation
+    const kept = modes.replace(MODE, (_, asked = level) => {
+      const rise = LEVELS.indexOf(asked) - LEVELS.indexOf(level)
+      if (rise > 0 || (rise < 0 && !isAsked)) throw new OtherIsolation(asked)
+      return `isolation level ${level}`
+    })
+    return `SET TRANSACTION ${kept}`
+  }
+
   #begin(): string {
-    this.#haveOverlapped = this.#open++ > 0
+    this.#isShared = this.#open++ > 0
     return SAVEPOINT
   }
 
   #end(isUndone: boolean): string {
-    this.isInDoubt ||= isUndone && this.#haveOverlapped
+    this.isInDoubt ||= isUndone && this.#isShared
     this.#open = Math.max(0, this.#open - 1)
     return isUndone ? UNDO : `RELEASE ${SAVEPOINT}`
   }
 }
 
-/** The statements that may begin or end a transaction, without their comments. */
+/** The statements that may begin, set up or end a transaction, without their comments. */
 function* controlsIn(sql: string): Generator<{ words: string[]; start: number; end: number }> {
-  const tokens = RegExp(TOKEN)
+  const tokens = new RegExp(TOKEN)
   let [words, start, end, isFirst] = [[] as string[], 0, 0, true]
   for (let match = tokens.exec(sql); match; match = tokens.exec(sql)) {
     const [token] = match

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict"
 import { after, test } from "node:test"
+import { setTimeout as sleep } from "node:timers/promises"
 import pg from "pg"
 import WebSocket from "ws"
 import { createClient, type Row, type TableQuery } from "../../src/index.js"
@@ -469,6 +470,78 @@ test("a handler's ROLLBACK neither undoes another of its transactions in silence
     outcomeOf((database) => transaction(database, -1, false).catch(() => {})),
     /savepoint/,
   )
+})
+
+test("a write is not confirmed if a ROLLBACK may have undone a statement from beside its transaction", async () => {
+  const insert = (database: Connection, id: number) => database.query("INSERT INTO effects VALUES ($1)", [id])
+  async function undone(database: Connection, meanwhile?: () => unknown) {
+    await database.query("BEGIN")
+    await insert(database, 1)
+    await meanwhile?.()
+    await database.query("ROLLBACK")
+  }
+  const handlers: Handler[] = [
+    (it) => Promise.all([undone(it), insert(it, 2)]),
+    (it) => Promise.all([checkAndInsert(it, 2), undone(it)]),
+    // Nothing else is running when this one comes.
+    (it) => undone(it, () => sleep(1).then(() => insert(it, 2))),
+  ]
+  for (const handler of handlers) await assert.rejects(outcomeOf(handler), /one at a time/)
+  const inTurn = async (it: Connection) => {
+    await Promise.all([insert(it, 2), insert(it, 3)])
+    await undone(it, () => sleep(1))
+    await sleep(1).then(() => insert(it, 4))
+  }
+  // Knex passes a callback.
+  const withCallbacks = (it: Connection): Connection => ({
+    query: (...given) =>
+      new Promise((resolve, reject) => {
+        const end = (error: unknown, result: never) => (error ? reject(error) : resolve(result))
+        ;(it.query as (...given: unknown[]) => void)(...given, end)
+      }),
+  })
+  assert.deepEqual(await outcomeOf(inTurn), [null, [2, 3, 4]])
+  assert.deepEqual(await outcomeOf((it) => inTurn(withCallbacks(it))), [null, [2, 3, 4]])
+  const swallowed = (it: Connection) => insert(it, 1).then(() => insert(withCallbacks(it), 1).catch(() => {}))
+  assert.match(`${await outcomeOf(swallowed)}`, /^duplicate key.*",$/)
+})
+
+test("a write runs at the isolation level that its handler asks for, or at the strictest of several", async () => {
+  for (const [begins, level] of [
+    [["BEGIN ISOLATION LEVEL SERIALIZABLE;"], "serializable"],
+    [["start transaction read write, isolation level repeatable read not deferrable"], "repeatable read"],
+    [["BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"], "serializable"],
+    [["REPEATABLE READ", "SERIALIZABLE", "READ COMMITTED"].map((it) => `BEGIN ISOLATION LEVEL ${it}`), "serializable"],
+  ] as const) {
+    let found: unknown
+    const outcome = await outcomeOf(async (database) => {
+      for (const [id, begin] of begins.entries()) {
+        try {
+          await database.query(begin)
+          found = (await database.query("SHOW transaction_isolation")).rows[0]!.transaction_isolation
+          await database.query(`INSERT INTO effects VALUES (${id}); COMMIT`)
+        } catch {
+          await database.query("ROLLBACK").catch(() => {})
+        }
+      }
+    })
+    assert.deepEqual([found, outcome], [level, [null, [...begins.keys()]]])
+  }
+})
+
+test("a serialization failure ends the write's attempt, although its handler would try again", async () => {
+  let attempts = 0
+  const outcome = outcomeOf(async (database) => {
+    await database.query("BEGIN ISOLATION LEVEL SERIALIZABLE")
+    await source.query("INSERT INTO effects VALUES (1)")
+    while (++attempts < 9) {
+      const conflict = "INSERT INTO effects VALUES (1) ON CONFLICT DO NOTHING"
+      if ((await database.query(conflict).catch((error) => error)).code !== "40001") return
+      await database.query("ROLLBACK; BEGIN")
+    }
+  })
+  await assert.rejects(outcome, /could not serialize/)
+  assert.equal(attempts, 1)
 })
 
 test("a write's number is recorded although its handler takes a role that could not do that", async () => {
