@@ -28,7 +28,7 @@ interface Group {
 }
 
 export class Groups {
-  readonly columns: readonly Column[]
+  declare readonly columns: readonly Column[]
   readonly #query: QueryKey
   readonly #table: Table
   readonly #aggregates: readonly Column[]

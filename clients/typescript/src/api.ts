@@ -178,12 +178,11 @@ export interface Client {
 /** The engine, or the app's proxy, has refused a query. */
 export class QueryError extends Error {
   override readonly name = "QueryError"
+  /** The HTTP status. */
+  declare readonly status: number
 
-  constructor(
-    message: string,
-    /** The HTTP status. */
-    readonly status: number,
-  ) {
+  constructor(message: string, status: number) {
     super(message)
+    this.status = status
   }
 }

@@ -1,6 +1,7 @@
 // Keeps a channel connected to some node. Any node will do, since the opening frames say all there is to know.
 
 import { QueryError, type Transport } from "./api.js"
+import type { Event } from "./core.js"
 import type { Fetch } from "./pages.js"
 import type { ClientFrame, NodeFrame, OpenFrame, PageFrame } from "./protocol.js"
 import { backOff, type Timer } from "./timing.js"
@@ -20,9 +21,8 @@ export interface ConnectionEvents {
   /** The frames that open a link. There are none if there is nothing to follow. */
   opening(): OpenFrame[]
   frame(frame: NodeFrame | PageFrame): void
-  /** No more frames of the link will come. */
-  disconnected(isPlanned: boolean): void
-  rejected(error: QueryError): void
+  /** After `disconnected`, no more frames of the link will come. */
+  dispatch(event: Extract<Event, { type: "disconnected" | "rejected" }>): void
 }
 
 /** All times are in milliseconds. This one doubles while attempts run out of it. */
@@ -96,7 +96,7 @@ export class Connection {
     clearTimeout(this.#reopening)
     this.#link = this.#timer = this.#reopening = undefined
     this.#isSettled = this.#isCatchingUp = this.#isOutdated = this.canOpen = false
-    this.#events.disconnected(isPlanned)
+    this.#events.dispatch({ type: "disconnected", isPlanned })
   }
 
   /** Replaces the link, if there is one, without asking for new credentials. */
@@ -150,7 +150,7 @@ export class Connection {
     // A gateway may take any POST for malformed. If the node does, the WebSocket that used to work will say so too.
     const isDoubtful = refusal?.status === 400 && this.#transport && this.#hasFirstWorked
     this.retry()
-    if (error && !isDoubtful) this.#events.rejected(error)
+    if (error && !isDoubtful) this.#events.dispatch({ type: "rejected", error })
   }
 
   #receive(frame: NodeFrame) {

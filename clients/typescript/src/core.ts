@@ -11,9 +11,10 @@
 
 import { Groups, moreSpare } from "./aggregates.js"
 import { QueryError, type Status } from "./api.js"
+import type { Comparison } from "./comparison.js"
 import type { Column, Delta, Label, QueryKey, Relation, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
 import { copyOf, seedOf } from "./growth.js"
-import { asksFor, isPersonal, isProxied } from "./keys.js"
+import { isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
 import { describe, isTransient, MAX_SHAPES, refusesOffset } from "./protocol.js"
 import { isRelationKey, keysOfWholeQueries, resultKeys } from "./related.js"
@@ -32,22 +33,12 @@ export interface Page {
 
 type Refusal = Omit<EndedFrame, "type">
 
-/** Why a query has no result in the tab that leads. Unless it is final, that tab is trying again. */
-export interface Failure {
-  message: string
-  status: number
-  isFinal: boolean
-}
-
 /** What another client has published, or has saved on the device. Without `changes`, this one has lost track of it. */
 interface Copy {
   changes?: Changes
   resume?: ResumeToken
-  /** Any query that `changes` lacks is withdrawn. */
-  isWhole?: boolean
   isLive?: boolean
   isCheckpoint?: boolean
-  failures?: ReadonlyMap<QueryKey, Failure | undefined>
 }
 
 export type Event =
@@ -112,12 +103,17 @@ export type Effect =
   /** Statuses may have changed too. `changes` are what made the delta, and make the same of another client's state. */
   | { type: "publish"; delta?: Delta; changes?: Changes; isCheckpoint: boolean }
 
+const FETCHING = 0
+const JOINING = 1
+const MEMBER = 2
+/** A member has been ended on this link for a reason that may pass. It is still exact at the cursor. */
+const OUT = 3
+
 /** One query, from a first sync to a refetch. Its id is never used again. */
 interface Life {
   readonly id: number
   readonly query: QueryRecord
-  /** A member that is `out` has been ended on this link for a reason that may pass. It is still exact at the cursor. */
-  stage: "fetching" | "joining" | "member" | "out"
+  stage: typeof FETCHING | typeof JOINING | typeof MEMBER | typeof OUT
   handle?: string
   offset: string
   /** The query's own rows, and then those of each of its `relations`. There are none before the first page. */
@@ -153,8 +149,8 @@ interface QueryRecord {
   wasUnauthorized?: boolean
   /** How many values of each `min` and `max` to ask for, if the usual number has run out. */
   spare?: number
-  /** The tab that leads is trying again after `error`. */
-  isLoadingElsewhere?: boolean
+  /** The network keeps it here during a refetch, since it outlasts the rows that were shown and any lives that fail. */
+  comparison?: Comparison
 }
 
 /** How often in a row the whole channel resumes for the sake of one member, before the others go on without it. */
@@ -194,18 +190,21 @@ export class Core {
   }
 
   status(key: QueryKey): Status {
-    const query = this.#queries.get(key)
     if (this.state.results.has(key)) return this.#isCurrent && this.#awaited.length === 0 ? "live" : "behind"
-    if (query?.isLoadingElsewhere) return "loading"
-    return query?.error && (query.refusals || !query.life) ? "error" : "loading"
+    return this.#queries.get(key)?.refusals ? "error" : "loading"
   }
 
   error(key: QueryKey): QueryError | undefined {
     return this.state.results.has(key) ? undefined : this.#queries.get(key)?.error
   }
 
+  /** A tab that follows notes in them why the tab that leads has no result. */
+  get queries(): ReadonlyMap<QueryKey, Pick<QueryRecord, "error" | "refusals" | "comparison">> {
+    return this.#queries
+  }
+
   isOnChannel(id: number): boolean {
-    return (this.#lives.get(id)?.stage ?? "fetching") !== "fetching"
+    return (this.#lives.get(id)?.stage ?? FETCHING) !== FETCHING
   }
 
   /** What a new link must be told. */
@@ -221,7 +220,8 @@ export class Core {
     else if (event.type === "open") this.#open(event.query)
     else if (event.type === "close") this.#close(event.query)
     else if (event.type === "user") this.#changeUser(event.user, event.isNewUser)
-    else if (event.type === "retry") this.#restart(({ refusals, error }) => refusals && isDenial(error?.status))
+    else if (event.type === "retry" && this.#isRestored)
+      this.#restart(({ refusals, error }) => refusals && isDenial(error?.status))
     else if (event.type === "unconfirmed") this.#restart((query) => this.#isUnconfirmed(query))
     else if (event.type === "refresh") this.#refresh()
     else if (event.type === "heartbeat") this.#isCurrent = false
@@ -262,7 +262,7 @@ export class Core {
         })
         const { handle, relations } = saved
         const groups = Groups.restored(key, this.state)
-        this.#newLife(query, { stage: "member", isWhole: false, handle, relations, parts, groups })
+        this.#newLife(query, { stage: MEMBER, isWhole: false, handle, relations, parts, groups })
         this.#hasNewCheckpoint = true
       }
       // No listener may see what is about to be withdrawn, so the store alone is told of that.
@@ -281,20 +281,13 @@ export class Core {
     this.#hasNewCheckpoint = false
     this.#awaited = []
     this.#effects.push({ type: "hold", queries: [] })
-    if (isNewUser) this.#user = undefined
-    this.#copy(isNewUser ? { isWhole: true, resume: { ...this.state.resume, user: undefined } } : {})
+    if (!isNewUser) return this.#copy({})
+    this.#user = undefined
+    for (const key of this.state.results.keys()) this.#withdrawn.add(key)
+    this.#copy({ changes: this.#takeWithdrawn(), resume: { ...this.state.resume, user: undefined } })
   }
 
-  #copy({ resume = this.state.resume, isWhole, isLive = false, isCheckpoint = false, failures, ...given }: Copy) {
-    const changes = new Map(given.changes)
-    if (isWhole) for (const key of this.state.results.keys()) if (!changes.has(key)) changes.set(key, null)
-    for (const query of failures ? this.#queries.values() : []) {
-      const failure = failures!.get(query.key)
-      if (failure?.isFinal) for (const key of this.#resultKeys(query.key)) changes.set(key, null)
-      if (failure?.message !== query.error?.message)
-        query.error = failure && new QueryError(failure.message, failure.status)
-      query.isLoadingElsewhere = !failure?.isFinal
-    }
+  #copy({ changes = new Map(), resume = this.state.resume, isLive = false, isCheckpoint = false }: Copy) {
     this.#isCurrent = isLive
     this.#apply(changes, resume, isCheckpoint)
   }
@@ -333,7 +326,7 @@ export class Core {
 
   /** A first sync that is under way can go on, since its next page is asked for with the new token. */
   #isUnconfirmed({ key, life }: QueryRecord): boolean {
-    return isPersonal(key) && (this.state.results.has(key) || life?.stage !== "fetching")
+    return isPersonal(key) && (this.state.results.has(key) || life?.stage !== FETCHING)
   }
 
   /** Withdraws some queries, and begins them as if they were new. */
@@ -348,7 +341,7 @@ export class Core {
 
   #newLife(query: QueryRecord, start?: Partial<Life>): Life {
     const id = ++this.#lastId
-    query.life = { id, query, stage: "fetching", offset: "-1", parts: [], aside: [], isWhole: true, ...start }
+    query.life = { id, query, stage: FETCHING, offset: "-1", parts: [], aside: [], isWhole: true, ...start }
     this.#lives.set(id, query.life)
     return query.life
   }
@@ -366,7 +359,7 @@ export class Core {
     if (!life) return
     query.life = undefined
     this.#lives.delete(life.id)
-    this.#effects.push({ type: "end", id: life.id, isOnChannel: life.stage === "joining" || life.stage === "member" })
+    this.#effects.push({ type: "end", id: life.id, isOnChannel: life.stage === JOINING || life.stage === MEMBER })
   }
 
   /** A refusal `mayPass` if a deploy could end it, of which nothing tells the client. The query then keeps asking, seldom. */
@@ -376,28 +369,22 @@ export class Core {
     query.refusals = (query.refusals ?? 0) + 1
     this.#withdrawn.add(query.key)
     if (mayPass) this.#begin(query)
+    else query.comparison = undefined
   }
 
   #fetch(life: Life, { failures, refusals }: Pick<QueryRecord, "failures" | "refusals"> = life.query) {
     const { id, handle, offset, growsFrom } = life
     const { key, spare } = life.query
-    life.stage = "fetching"
+    life.stage = FETCHING
     life.aside = []
     this.#effects.push({ type: "fetch", id, query: key, handle, offset, growsFrom, spare, failures, refusals })
   }
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
-    if (life.stage !== "fetching") return
+    if (life.stage !== FETCHING) return
     const described = messages.find(({ headers }) => headers.relations)?.headers.relations
     life.relations ??= described?.map(({ schema: _, ...relation }) => relation)
     life.groups ??= Groups.of(life.query.key, columnsIn(schema), life.query.spare)
-    // An older engine ignores the parameters that it does not know.
-    if (
-      (asksFor(life.query.key, "group_by|select") && !life.groups) ||
-      (asksFor(life.query.key, "include") && !life.relations)
-    ) {
-      return this.#fail(life.query, new QueryError("the engine is too old for this query", 400), true)
-    }
     for (const [number, own] of [schema, ...(described ?? []).map((relation) => relation.schema)].entries()) {
       life.parts[number] = { edits: new Map(), ...life.parts[number], columns: life.groups?.columns ?? columnsIn(own) }
     }
@@ -405,7 +392,8 @@ export class Core {
     Object.assign(life, { handle, offset, growsFrom: undefined })
     applyMessages(life, messages)
     if (isUpToDate) {
-      life.stage = "joining"
+      life.stage = JOINING
+      life.query.comparison = undefined
       this.#effects.push({ type: "add", ...entryOf(life) })
     } else {
       this.#fetch(life, { failures: 0 })
@@ -454,14 +442,14 @@ export class Core {
   #accept({ position, check, behind, joined }: CheckpointFrame) {
     for (const { id, handle } of joined ?? []) {
       const life = this.#lives.get(id)
-      if (life?.stage !== "joining" && life?.stage !== "member") continue
-      Object.assign(life, { stage: "member", handle })
+      if (life?.stage !== JOINING && life?.stage !== MEMBER) continue
+      Object.assign(life, { stage: MEMBER, handle })
       Object.assign(life.query, UNTROUBLED)
     }
-    const members = this.#onChannel().filter(({ stage }) => stage === "member")
+    const members = this.#onChannel().filter(({ stage }) => stage === MEMBER)
     // With no member there is no handle to say which history the position is in.
     if (members.length === 0) return
-    for (const life of this.#onChannel()) if (life.stage === "out") this.#rejoin(life)
+    for (const life of this.#onChannel()) if (life.stage === OUT) this.#rejoin(life)
     for (const life of members) for (const messages of life.aside.splice(0)) applyMessages(life, messages)
     for (const life of members) if (life.groups) this.#settle(life, life.groups)
     this.#cursor = { cursor: position, cursor_handle: members[0]!.handle, cursor_check: check }
@@ -485,8 +473,8 @@ export class Core {
     const { query } = life
     const error = errorOf({ status, body })
     const isEnded = type === "ended"
-    const wasMember = life.stage === "member"
-    if (isEnded) life.stage = wasMember ? "out" : "fetching"
+    const wasMember = life.stage === MEMBER
+    if (isEnded) life.stage = wasMember ? OUT : FETCHING
     // A node takes an offset that is far beyond the end of the log for a mistake, but ours came from a node.
     if (status === 409 || ((isEnded || life.offset !== "-1") && refusesOffset(status, body))) {
       if (headers["sharedview-refetch-reason"] === "other_query") this.#doubtUser(query)
@@ -509,7 +497,7 @@ export class Core {
   /** The query now means other rows, so these may be another user's. So may those of other queries. */
   #doubtUser(query: QueryRecord) {
     this.#withdrawn.add(query.key)
-    if (query.life?.stage === "out") this.#effects.push({ type: "renew" })
+    if (query.life?.stage === OUT) this.#effects.push({ type: "renew" })
   }
 
   /** A member has ended for a reason that another node or a new token may cure. The cursor has not moved without it. */
@@ -520,7 +508,7 @@ export class Core {
     if (status === 401 && this.#resumes > 0 && !isProxied(query.key)) {
       this.#withdrawn.add(query.key)
       this.#refetch(query)
-    } else if (this.#resumes < most || this.#onChannel().every(({ stage }) => stage === "out")) {
+    } else if (this.#resumes < most || this.#onChannel().every(({ stage }) => stage === OUT)) {
       this.#resumes++
       this.#disconnect(false)
       this.#effects.push({ type: "reconnect" })
@@ -531,7 +519,7 @@ export class Core {
   #disconnect(isPlanned: boolean) {
     for (const life of this.#lives.values()) {
       life.aside = []
-      if (life.stage === "out") life.stage = "member"
+      if (life.stage === OUT) life.stage = MEMBER
     }
     this.#isCurrent &&= isPlanned
   }
@@ -545,16 +533,16 @@ export class Core {
     for (const life of this.#onChannel()) {
       const { query, stage } = life
       if (isForCursor) this.#refetch(query)
-      else if (isForShapes && stage === "joining") this.#fetch(life)
+      else if (isForShapes && stage === JOINING) this.#fetch(life)
       else if (isForShapes) this.#rejoin(life)
       // Any other refusal may be a gateway's, of only this transport.
-      else if (stage === "joining" && error.status === 413) this.#fail(query, error)
-      else if (stage === "joining") query.error = error
+      else if (stage === JOINING && error.status === 413) this.#fail(query, error)
+      else if (stage === JOINING) query.error = error
     }
   }
 
   #onChannel(): Life[] {
-    return [...this.#lives.values()].filter(({ stage }) => stage !== "fetching")
+    return [...this.#lives.values()].filter(({ stage }) => stage !== FETCHING)
   }
 
   /** The queries that are shown, and are being refetched. One that resumes counts only while a checkpoint waits for it. */
@@ -617,7 +605,7 @@ export class Core {
   }
 }
 
-const isAtCursor = (life: Life | undefined) => life?.stage === "member" || life?.stage === "out"
+const isAtCursor = (life: Life | undefined) => life?.stage === MEMBER || life?.stage === OUT
 
 const errorOf = ({ status, body }: { status: number; body: unknown }) => new QueryError(describe(status, body), status)
 

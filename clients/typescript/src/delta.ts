@@ -132,9 +132,9 @@ export interface Store {
 
 /** Adds up consecutive deltas, in time that is in proportion to the one that is added. */
 export class DeltaSum implements Delta {
-  readonly after: number
-  seq: number
-  resume: ResumeToken
+  declare readonly after: number
+  declare seq: number
+  declare resume: ResumeToken
   readonly rows = new Map<RowKey, RowChange>()
   readonly queries = new Map<QueryKey, SavedQuery | null>()
   readonly members = new Map<QueryKey, Map<RowKey, string | null>>()

@@ -17,9 +17,6 @@ export const isPersonal = (key: QueryKey): boolean => isProxied(key) || key.star
 /** The proxy's URL, or else a path on the engine. */
 export const urlOf = (key: QueryKey): string => (isProxied(key) ? key.slice(PROXY.length) : key)
 
-/** Whether the query has a parameter of one of these names. What a proxy asks for is not known. */
-export const asksFor = (key: QueryKey, names: string): boolean => !isProxied(key) && RegExp(`[?&](${names})=`).test(key)
-
 const LIMIT = /&limit=(\d+)$/
 
 /** A window's limit, unless a proxy decides it. */
@@ -28,7 +25,7 @@ export const limitOf = (key: QueryKey): number | undefined =>
 
 export const withLimit = (key: QueryKey, limit: number): QueryKey => key.replace(LIMIT, `&limit=${limit}`)
 
-export function withParameters(url: string, parameters: Record<string, string | undefined>): string {
+export function withParameters(url: string, parameters: Record<string, string | number | undefined>): string {
   const given = Object.entries(parameters).filter((pair): pair is [string, string] => pair[1] !== undefined)
   return given.length > 0 ? `${url}${url.includes("?") ? "&" : "?"}${new URLSearchParams(given)}` : url
 }
@@ -71,7 +68,7 @@ function chosen({ where, values = [], orderBy, limit, ...grouping }: Narrowing &
     columns,
     ...grouped(grouping),
     order_by: orderBy,
-    limit: limit?.toString(),
+    limit: limit ?? undefined,
   }
 }
 

@@ -1,29 +1,24 @@
 // Carries out the core's effects on the network, and adds the credentials, which the core never sees.
 
 import type { ClientOptions, Transport } from "./api.js"
-import type { Comparison } from "./comparison.js"
 import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import { isPersonal, isProxied, urlOf, withParameters } from "./keys.js"
 import { kindOf, suitsChannel } from "./openings.js"
-import { type Answer, ask, type Fetch, refusal } from "./pages.js"
+import { type Answer, type Asker, ask, type Fetch, refusal } from "./pages.js"
 import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
 import { backOff, sleep, type Timer } from "./timing.js"
 import { Token } from "./token.js"
 
-/** In milliseconds. How long a request may be silent. It doubles for a life each time that it runs out. */
+/** In milliseconds. How long a request may be silent at first. */
 const REQUEST_PATIENCE = 10_000
 /** How long a new link waits for tickets. */
 const TICKET_PATIENCE = 2000
 const MOST_LARGE_KINDS = 1000
 
 /** What one life has on the network. */
-interface Requests {
-  readonly id: number
-  readonly query: QueryKey
-  readonly ended: AbortController
-  patience: number
+interface Requests extends Asker {
   retryAfter?: number
   /** While the channel has been asked for the first sync: asks over HTTP instead, whatever has gone wrong. */
   retry?: () => void
@@ -39,7 +34,7 @@ interface Requests {
 }
 
 export class Network {
-  readonly token: Token
+  declare readonly token: Token
   readonly #url: string
   readonly #options: ClientOptions
   readonly #fetch: Fetch
@@ -47,8 +42,6 @@ export class Network {
   readonly #dispatch: (event: Event) => void
   readonly #connection: Connection
   readonly #lives = new Map<number, Requests>()
-  /** For the queries that are being refetched. One outlasts the rows that were shown, and any lives that fail. */
-  readonly #comparisons = new Map<QueryKey, Comparison>()
   /** The kinds of query whose first syncs were too large for the channel. */
   readonly #largeKinds = new Set<string>()
   readonly #closed = new AbortController()
@@ -113,11 +106,10 @@ export class Network {
           dispatch(frame)
           if (frame.type === "checkpoint") this.#reopenIfStale()
         },
-        disconnected: (isPlanned) => {
+        dispatch: (event) => {
           for (const id of this.#lives.keys()) this.#refuseOpening(id)
-          dispatch({ type: "disconnected", isPlanned })
+          dispatch(event)
         },
-        rejected: (error) => dispatch({ type: "rejected", error }),
       },
     )
   }
@@ -127,7 +119,6 @@ export class Network {
     if (effect.type === "fetch") {
       void this.#fetchPage(effect)
     } else if (effect.type === "add") {
-      this.#comparisons.delete(effect.query)
       if (!this.#endOpening(effect.id)) this.#connection.send({ type: "add", ...this.#shapeOf(effect) })
       this.#connection.start()
     } else if (effect.type === "end") {
@@ -193,11 +184,6 @@ export class Network {
     this.#lives.delete(id)
     life?.ended.abort()
     clearTimeout(life?.timer)
-    if (!life || !this.#comparisons.has(life.query)) return
-    // By then the query has its next life, if it is to have one.
-    queueMicrotask(() => {
-      if (![...this.#lives.values()].some(({ query }) => query === life.query)) this.#comparisons.delete(life.query)
-    })
   }
 
   #pathOf(query: QueryKey): string {
@@ -234,16 +220,17 @@ export class Network {
     const life = this.#requestsOf(entry)
     const { query } = entry
     const compare = this.#options.compare ?? this.#options.store?.compare
-    const comparison = offset === "-1" && (this.#comparisons.get(query) ?? compare?.(query, this.#core.state))
-    if (comparison) this.#comparisons.set(query, comparison)
+    const record = offset === "-1" ? this.#core.queries.get(query) : undefined
+    if (record) record.comparison ??= compare?.(query, this.#core.state)
+    const comparison = record?.comparison
     if (failures || refusals) await sleep((life.retryAfter ?? 0) + backOff(failures, refusals), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
     const place = {
       offset,
       handle,
-      grows_from: growsFrom?.toString(),
-      spare_values: spare?.toString(),
+      grows_from: growsFrom,
+      spare_values: spare,
       "cache-buster": buster,
     }
     if (comparison) {
@@ -289,7 +276,7 @@ export class Network {
   /** Returns nothing if the life has ended before the request could be made, or `divert` has taken it. */
   async #ask(
     life: Requests,
-    place: Record<string, string | undefined>,
+    place: Record<string, string | number | undefined>,
     init: RequestInit,
     divert?: () => boolean,
   ): Promise<Answer | undefined> {
@@ -311,7 +298,7 @@ export class Network {
     // The app's own `fetch` may take a relative URL where there is no page.
     if (!this.#options.fetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const era = this.#era
-    const answer = await ask(this.#fetch, { id, query, url, init, patience, signal: ended.signal })
+    const answer = await ask(this.#fetch, life, url, init)
     if (era !== this.#era && isProxied(query)) {
       if (place.offset === "now" || answer.event.type !== "page") return refusal(id, 503, "there is a new token")
       // A slow page may never fit between two changes. It is kept, since the node tells if a new ticket is another shape's.
@@ -319,7 +306,6 @@ export class Network {
       return renewal?.event.type === "page" ? answer : renewal
     }
     if (answer.event.type !== "page") life.hasFailed = "true"
-    if (answer.hasTimedOut) life.patience *= 2
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {
       life.ticket = answer.ticket

@@ -17,7 +17,7 @@ const WATCH_INTERVAL = 3000
 
 export class Ownership {
   /** What the app's `user` last said, if it has one. */
-  account?: string
+  declare account?: string
   readonly #client: Omit<ClientParts, "ownership">
   /** Tells a device's store, which must hear of another user before the core does. */
   readonly #tell: (user?: string) => void

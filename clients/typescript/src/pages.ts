@@ -12,24 +12,23 @@ export interface Answer {
   ticket?: string | null
   /** How many milliseconds to wait before asking again. */
   retryAfter?: number
-  hasTimedOut?: boolean
 }
 
-export interface Request {
-  id: number
-  query: QueryKey
-  url: string
-  init: RequestInit
-  /** How many milliseconds it may be silent. */
+/** The life for which a request is made. */
+export interface Asker {
+  readonly id: number
+  readonly query: QueryKey
+  readonly ended: AbortController
+  /** How many milliseconds it may be silent. It doubles each time that it runs out. */
   patience: number
-  signal: AbortSignal
 }
 
 export function refusal(id: number, status: number, body: unknown, headers = {}): Answer {
   return { event: { type: "refused", id, status, headers, body } }
 }
 
-export async function ask(fetch: Fetch, { id, query, url, init, patience, signal }: Request): Promise<Answer> {
+export async function ask(fetch: Fetch, life: Asker, url: string, init: RequestInit): Promise<Answer> {
+  const { id, query, patience, ended } = life
   const request = new AbortController()
   const abort = () => request.abort()
   let timer: Timer | undefined
@@ -48,7 +47,7 @@ export async function ask(fetch: Fetch, { id, query, url, init, patience, signal
   }
   // Node 20 never finishes reading a body that is aborted while it is being inflated.
   const aborted = new Promise<never>((_, reject) => request.signal.addEventListener("abort", () => reject("silence")))
-  signal.addEventListener("abort", abort)
+  ended.signal.addEventListener("abort", abort)
   expectMore()
   try {
     return await Promise.race([read(), aborted])
@@ -56,10 +55,11 @@ export async function ask(fetch: Fetch, { id, query, url, init, patience, signal
     // The changes since the last page are more than a string can hold. A new first sync comes in pages.
     if (error instanceof RangeError) return refusal(id, 409, undefined)
     const cause = error instanceof Error && error.cause ? ` (${error.cause})` : ""
-    return { ...refusal(id, 503, `no whole response: ${error}${cause}`), hasTimedOut: request.signal.aborted }
+    if (request.signal.aborted) life.patience *= 2
+    return refusal(id, 503, `no whole response: ${error}${cause}`)
   } finally {
     clearTimeout(timer)
-    signal.removeEventListener("abort", abort)
+    ended.signal.removeEventListener("abort", abort)
   }
 }
 

@@ -1,7 +1,6 @@
 // What the engine sends and takes. docs/protocol.md describes the messages and the frames.
 
 import type { Column, Relation, TextRow } from "./delta.js"
-import { asksFor } from "./keys.js"
 
 /** A control message has no `key`. The `value` of an update may have only the columns that changed. */
 export interface Message {
@@ -137,7 +136,8 @@ export function openFrames(cursor: Cursor & Pick<OpenFrame, "client">, shapes: S
     const frame = frames.at(-1)!
     const own = token === frame.token ? undefined : (token ?? "")
     frame.shapes.push({ ...shape, token: own })
-    if (cursor.cursor !== undefined && asksFor(shape.url ?? "", "limit|group_by|select")) frame.refetch_windows = true
+    if (cursor.cursor !== undefined && /[?&](limit|group_by|select)=/.test(shape.url ?? ""))
+      frame.refetch_windows = true
     length += added + (own?.length ?? 0)
   }
   delete frames.at(-1)?.more

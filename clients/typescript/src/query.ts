@@ -56,7 +56,7 @@ export class LiveQuery implements Query {
   readonly #larger = new Set<LiveQuery>()
   /** The window that it began as. That is what the app asks for after a reload, so it stays open for the store. */
   #first?: LiveQuery
-  readonly patience: number
+  declare readonly patience: number
   readonly #host: Host
   readonly #isRaw: boolean
   readonly #listeners = new Set<(snapshot: Snapshot) => void>()

@@ -27,11 +27,11 @@ export interface TokenEvents {
 }
 
 export class Token {
-  text?: string
+  declare text?: string
   /** Whom it names, once the app has answered. */
-  user?: string
+  declare user?: string
   /** A checksum of the claims that rows can depend on, once the app has answered. */
-  claims?: number
+  declare claims?: number
   /** How often the app has answered. */
   answers = 0
   /** How often it has failed, or has had no token. */

@@ -23,8 +23,8 @@ const MUTANTS: Record<string, Patch[]> = {
   "rule 1: a page moves the cursor": [
     [
       "core.ts",
-      'life.stage = "joining"',
-      `life.stage = "joining"
+      "life.stage = JOINING",
+      `life.stage = JOINING
       const at = Number(offset.split(":")[1])
       this.#cursor = { cursor: String(at), cursor_handle: handle, cursor_check: Number.MAX_SAFE_INTEGER - at }`,
     ],
@@ -68,8 +68,8 @@ const MUTANTS: Record<string, Patch[]> = {
   "rule 5: a query is ready once HTTP says that it is up to date": [
     [
       "core.ts",
-      "return query?.error &&",
-      'if (query?.life?.stage === "joining") return "live"\nreturn query?.error &&',
+      "return this.#queries.get(key)?.refusals",
+      'if (this.#queries.get(key)?.life?.stage === JOINING) return "live"\nreturn this.#queries.get(key)?.refusals',
     ],
   ],
   "rule 5: the others go on while a query that is shown is refetched": [["core.ts", " && lagging.length === 0", ""]],

@@ -3,8 +3,11 @@
 // It applies a report only if it has applied the one before, or if the report is a whole state that takes nothing back
 // from what the tab has shown. Otherwise it keeps its rows, which are exact at their own position.
 
+import { QueryError } from "../api.js"
 import type { QueryKey } from "../delta.js"
 import { claimsOf } from "../identity.js"
+import { resultKeys } from "../related.js"
+import type { Advance } from "../state.js"
 import type { Timer } from "../timing.js"
 import { isHidden, type Report, type Request } from "./messages.js"
 import type { Session } from "./session.js"
@@ -131,12 +134,26 @@ export class Follower {
       this.#wholes++
       this.#send()
     } else if (number % REPORTS_PER_REQUEST === REPORTS_PER_REQUEST - 1) this.#send()
-    const failures = report.version === this.#version && !mayHaveBetterToken ? report.missing : undefined
-    const copy = isApplied && { changes, resume, isWhole: number === 0, isLive, isCheckpoint }
-    this.session.client.dispatch({ type: "copy", failures, ...copy })
+    const own = new Map(isApplied ? changes : [])
+    const { results } = this.session.client.core.state
+    if (isApplied && number === 0) for (const key of results.keys()) if (!own.has(key)) own.set(key, null)
+    if (report.version === this.#version && !mayHaveBetterToken) this.#copyFailures(report, own)
+    this.session.client.dispatch({ type: "copy", changes: own, ...(isApplied && { resume, isLive, isCheckpoint }) })
     this.#uselessness = this.#isLeaderStuck(report) || (isLive && !isWelcome) ? (this.#uselessness ?? 0) : undefined
     while (saved && this.#savers[0] && this.#savers[0].saves <= saved.saves) {
       this.#savers.shift()!.settle(saved.error ? Promise.reject(new Error(saved.error)) : undefined)
+    }
+  }
+
+  /** Adds to `changes` the withdrawal of the queries that the leader has given up. */
+  #copyFailures({ missing }: Report, changes: Map<QueryKey, Advance | null>) {
+    for (const [key, query] of this.session.client.core.queries) {
+      const failure = missing.get(key)
+      const saved = this.session.client.core.state.results.get(key)?.saved
+      if (failure?.isFinal) for (const part of resultKeys(key, saved)) changes.set(part, null)
+      if (failure?.message !== query.error?.message)
+        query.error = failure && new QueryError(failure.message, failure.status)
+      query.refusals = failure?.isFinal ? 1 : 0
     }
   }
 

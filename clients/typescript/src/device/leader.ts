@@ -1,11 +1,10 @@
 // The leading tab opens the other tabs' queries, and sends each tab every change that it publishes.
 
-import type { Failure } from "../core.js"
 import type { QueryKey, RowKey } from "../delta.js"
 import { claimsOf } from "../identity.js"
 import type { Changes, Edit, State } from "../state.js"
 import type { Publication } from "./attachment.js"
-import { isHidden, type Report, type Request } from "./messages.js"
+import { type Failure, isHidden, type Report, type Request } from "./messages.js"
 import type { Session } from "./session.js"
 
 /** In milliseconds. A tab that has gone may be reloading, so its queries stay for a while. */

@@ -1,7 +1,6 @@
 // What tabs say to each other. Tabs of two builds can be open at once, so any change here or to `Advance` that the
 // other cannot ignore, and any new kind of query, needs a new `PROTOCOL`. Each build's tabs then have a leader of their own.
 
-import type { Failure } from "../core.js"
 import type { QueryKey, ResumeToken } from "../delta.js"
 import type { Changes } from "../state.js"
 import type { Author } from "../writes/author.js"
@@ -37,6 +36,13 @@ export type Notice =
  * whom a token names. A tab that signs out before it has had a token does not know that.
  */
 export type Announcement = { type: "signed in"; user: string } | { type: "signed out"; user?: string }
+
+/** Why a query has no result in the tab that leads. Unless it is final, that tab is trying again. */
+export interface Failure {
+  message: string
+  status: number
+  isFinal: boolean
+}
 
 /** It goes from the leader to one follower. */
 export interface Report {
