@@ -97,7 +97,9 @@ export async function applyWrite(
         return transact(reason, error.level)
       }
     }
-    await database.query("COMMIT")
+    const { command } = (await database.query("COMMIT")) as { command?: string }
+    if (command === "ROLLBACK")
+      throw new Error("the write was rolled back, since a statement of its handler had failed")
   }
 
   try {

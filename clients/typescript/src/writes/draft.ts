@@ -7,6 +7,7 @@ import { print, reader } from "../values.js"
 import { type Definition, definitionOf, scopeOf } from "./definition.js"
 import { printed } from "./printing.js"
 import type { Columns } from "./sql.js"
+import { uncounted } from "./totals.js"
 
 export interface GuessedRow {
   readonly table: Table
@@ -53,6 +54,11 @@ export class Draft {
     for (const [key, row] of legacy?.rows ?? []) {
       const scopes = new Set([...row.scopes].filter((scope) => row.after && this.#mayHaveLeft(scope, key, row)))
       if (scopes.size > 0) this.#departed.set(key, { ...row, scopes })
+    }
+    for (const [query, result] of this.#departed.size > 0 ? state.results : []) {
+      const definition = this.#definitions.get(result)!
+      if (definition.grouping)
+        for (const key of uncounted(query, definition, this.#departed, state)) this.#departed.delete(key)
     }
   }
 
@@ -141,7 +147,10 @@ export class Draft {
   #mayHaveLeft(scope: string, key: RowKey, { after, columns }: GuessedRow): boolean {
     return [...this.#definitions].every(([{ members }, it]) => {
       if (it.scope !== scope || it.grouping) return true
-      return !members.has(key) && (it.parents || members.size === it.limit || !it.filter(after!, columns))
+      if (members.has(key)) return false
+      if (it.parents || !it.filter(after!, columns)) return true
+      const precedes = (member: RowKey) => it.order?.(after!, this.state.rows.get(member)!.text, columns) === -1
+      return members.size === it.limit && ![...members.keys()].some(precedes)
     })
   }
 

@@ -118,9 +118,13 @@ export async function runHandler(
     return callback ? void Promise.resolve(result).then((it) => callback(null, it), callback) : result
   }
 
+  // Kysely releases each connection that it has used. The next request would then run inside this one's transaction.
+  const own = { query, release() {}, end: async (done?: () => void) => done?.() }
   const heartbeat = setInterval(() => keepsAlive && running.size === 0 && query(BEAT), HEARTBEAT)
   try {
-    await handle(new Proxy(database, { get: (target, name) => (name === "query" ? query : Reflect.get(target, name)) }))
+    await handle(
+      new Proxy(database, { get: (target, name) => Reflect.get(Object.hasOwn(own, name) ? own : target, name) }),
+    )
     // Statements that the handler has not awaited are part of the write, and so are those that they lead to.
     while (running.size > 0) await Promise.all(running).then(() => new Promise((resolve) => setTimeout(resolve)))
     isOver = true

@@ -1,12 +1,12 @@
 // What guessed rows do to an aggregate. Counts, and sums of whole numbers, follow at once. Others wait for the engine.
 
 import { NO_NAME } from "../aggregates.js"
-import type { QueryKey, TextRow } from "../delta.js"
+import type { Column, QueryKey, RowKey, TextRow } from "../delta.js"
 import type { Sum } from "../protocol.js"
 import { isOnlySpelling } from "../spellings.js"
 import type { Result, State } from "../state.js"
 import type { Definition } from "./definition.js"
-import type { Differences, Draft } from "./draft.js"
+import type { Differences, Draft, GuessedRow } from "./draft.js"
 import { matches } from "./matching.js"
 import { type Columns, nameIn, split, testOf, tokensOf } from "./sql.js"
 
@@ -60,6 +60,30 @@ export function groupColumnsOf({ saved }: Result, { name }: Definition, draft: D
   return new Map(columns.map((column) => [column.name, column]))
 }
 
+/** Those of the rows that an aggregate would have to count, in groups that are too small to have them all. */
+export function uncounted(
+  query: QueryKey,
+  { scope, filter, primaryKey, grouping, limit }: Definition,
+  rows: ReadonlyMap<RowKey, GuessedRow>,
+  state: State,
+): RowKey[] {
+  if (tokensOf(grouping!.groupBy ?? "").includes("as")) return []
+  const { members, saved } = state.results.get(query)!
+  const grouped = saved.columns.filter(({ aggregate }) => aggregate === "group")
+  const groups = new Map<string, RowKey[]>()
+  for (const [key, guessed] of rows) {
+    const row = guessed.after!
+    const isPlain = (it: Column) => row[it.name] === null || (it.name in row && isOnlySpelling(row[it.name]!, it))
+    if (!guessed.scopes.has(scope) || !matches(filter, row, guessed) || !grouped.every(isPlain)) continue
+    const group = `${query} ${JSON.stringify(primaryKey.map((name) => row[name]))}`
+    if (!groups.get(group)?.push(key)) groups.set(group, [key])
+  }
+  return [...groups].flatMap(([group, keys]) => {
+    const isShort = members.has(group) ? sizeOf(state.rows.get(group)!.text) < keys.length : members.size !== limit
+    return isShort ? keys : []
+  })
+}
+
 /** By group. A row counts only if the client can tell where it counted before, and where it does now. */
 function termsOf(
   query: QueryKey,
@@ -106,8 +130,9 @@ function termsOf(
   }
 }
 
-const isEmptied = (known: TextRow | undefined, terms: Term[]) =>
-  JSON.parse(known?.[NO_NAME] ?? "[0]")[0] + signsOf(terms) <= 0
+const sizeOf = (group: TextRow | undefined): number => JSON.parse(group?.[NO_NAME] ?? "[0]")[0]
+
+const isEmptied = (known: TextRow | undefined, terms: Term[]) => sizeOf(known) + signsOf(terms) <= 0
 
 const signsOf = (terms: Term[]) => terms.reduce((sum, [, sign]) => sum + sign, 0)
 
@@ -122,7 +147,7 @@ function measure(
   const passes = ([row, , columns]: Term) => test(row, columns)
   if (end !== ")" || terms.some((term) => inputOf(term) === undefined || passes(term) === undefined)) return
   const inputs = terms.filter((term) => inputOf(term) !== null && passes(term))
-  if (call === "count") return `${Number(total ?? 0) + signsOf(inputs)}`
+  if (call === "count") return `${Math.max(0, Number(total ?? 0) + signsOf(inputs))}`
   if (call !== "sum") return
   const { sum = "0", counts = {} } = (total ?? {}) as Partial<Sum>
   const isWhole = [sum, ...inputs.map(inputOf)].every((text) => /^-?\d+$/.test(text!))

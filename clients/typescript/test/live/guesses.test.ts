@@ -255,7 +255,9 @@ test("a row that one write takes out of every query is still guessed by the next
   const send = sendTo({
     ...handlers,
     update: (database, { row }) =>
-      database.query("UPDATE todos SET stage = coalesce($2, stage) WHERE id = $1", [row.id, row.stage]),
+      row.stage === 2
+        ? database.query("DELETE FROM todos WHERE id = $1", [row.id])
+        : database.query("UPDATE todos SET stage = coalesce($2, stage) WHERE id = $1", [row.id, row.stage]),
   })
   let gate: Promise<unknown> = Promise.resolve()
   const held = createWrites(own, {
@@ -303,6 +305,19 @@ test("a row that one write takes out of every query is still guessed by the next
     await both("insert", { id: 3, stage: 0 }, { id: 3, title: "" }, "DELETE FROM todos WHERE id = 3"),
     gone,
   )
+  // The API deletes a row at stage 2. The list cannot tell that, but a count or a window of that stage can.
+  for (const narrowing of [
+    { where: "stage = 2", select: { n: "count(*)" } },
+    { where: "stage = 2", groupBy: ["stage"], select: { n: "count(*)" } },
+    { where: "stage > 1", orderBy: "stage", limit: 1 },
+  ]) {
+    await source.query("DELETE FROM todos; INSERT INTO todos VALUES (1, '', 0), (2, '', 3), (3, '', 4)")
+    const other = own.query({ table: "todos", ...narrowing })
+    await Promise.all([other.ready, until("it has the rows", () => look() === "1  1")])
+    const seen = await both("update", { id: 1, stage: 2 }, { id: 1, stage: 0 })
+    assert.deepEqual(seen, ["1  1", "  0", "  0"])
+    other.close()
+  }
 })
 
 test("a value is never taken for another because of how it is spelt", async () => {
@@ -504,6 +519,23 @@ test("a write is not confirmed if a ROLLBACK may have undone a statement from be
   assert.deepEqual(await outcomeOf((it) => inTurn(withCallbacks(it))), [null, [2, 3, 4]])
   const swallowed = (it: Connection) => insert(it, 1).then(() => insert(withCallbacks(it), 1).catch(() => {}))
   assert.match(`${await outcomeOf(swallowed)}`, /^duplicate key.*",$/)
+})
+
+test("a handler cannot give its connection to another request, or end it", async () => {
+  const outcome = await outcomeOf(async (database) => {
+    const idle = source.idleCount
+    ;(database as pg.PoolClient).release()
+    assert.equal(source.idleCount, idle, "the pool has the connection")
+    await (database as pg.Client).end()
+    await checkAndInsert(database, 1)
+  })
+  assert.deepEqual(outcome, [null, [1]])
+})
+
+test("a write is not acknowledged if its COMMIT has rolled back", async () => {
+  const unseen = (database: Connection) =>
+    new Promise((resolve) => (database as pg.Client).query(new pg.Query("SELECT 1 / 0")).on("error", resolve))
+  await assert.rejects(outcomeOf(unseen), /rolled back/)
 })
 
 test("a write runs at the isolation level that its handler asks for, or at the strictest of several", async () => {
