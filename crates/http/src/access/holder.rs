@@ -80,6 +80,15 @@ impl Holder {
         self.signed(handle, Seal { start, user: self.user, until, ..Seal::default() })
     }
 
+    /// The handle for a window that grows at this offset from one whose handle has been checked. It is the same stream,
+    /// so it keeps the lapses that the smaller has got over.
+    pub fn seal_grown(&self, handle: Handle, start: Position, smaller: Handle) -> Handle {
+        let Seal { until, lapse_end, .. } = smaller.seal.unwrap_or_default();
+        self.prolong(
+            self.signed(handle, Seal { start, user: self.user, until, lapse_end, ..Seal::default() }),
+        )
+    }
+
     /// The handle for a stream that has got over a [`Lapse`] from this offset. After a leap it cannot go back.
     pub fn seal_across(&self, handle: Handle, offset: Position, crossing: &Crossing) -> Handle {
         let (seal, lapse_end) = (handle.seal.unwrap_or_default(), crossing.end);

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::request::{Continuation, Mode};
 use crate::access::crossing::LAPSED;
+use crate::access::holder::Holder;
 use crate::access::rules::Grant;
 use crate::admission::Admission;
 use crate::stream::framer::Dialect;
@@ -68,7 +69,7 @@ impl SmallerWindow {
     pub async fn larger(
         &self,
         serve: &Serve,
-        shape: &Shape,
+        (shape, holder): (&Shape, Option<&Holder>),
         (best, handle): (Subscription, Handle),
     ) -> Result<(Subscription, Handle), Refusal> {
         let larger = self.handle.grow_into(serve, (shape, best), self.at).await?;
@@ -78,8 +79,8 @@ impl SmallerWindow {
                 .await
                 .map_err(|_| LAPSED)??;
         }
-        let handle = Handle { paths: larger.paths(), ..handle };
-        Ok((larger, handle))
+        let handle = Handle { paths: larger.paths(), seal: None, ..handle };
+        Ok((larger, holder.map_or(handle, |holder| holder.seal_grown(handle, self.at, self.handle))))
     }
 }
 

@@ -123,8 +123,8 @@ impl Shapes {
             None => None,
         };
         let respond = |best, handle| async move {
-            let (larger, handle) = smaller.larger(&self.serve, shape, (best, handle)).await?;
-            let handle = sealed(continuation.holder.as_ref(), handle, smaller.at);
+            let holder = continuation.holder.as_ref();
+            let (larger, handle) = smaller.larger(&self.serve, (shape, holder), (best, handle)).await?;
             let reader = self.admission.page_reader(&larger, smaller.at, grant);
             let start = PageStart::after_first(smaller.limit.get(), &reader);
             let (offset, up_to_date, body) =

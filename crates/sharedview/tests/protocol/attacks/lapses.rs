@@ -327,6 +327,29 @@ async fn a_window_grows_after_a_lapse() {
     assert_eq!(ids(&member(3600).get(&format!("{larger}&{}", resumed.place())).await.messages()), [3]);
 }
 
+#[tokio::test]
+async fn a_window_that_grows_twice_still_cannot_read_its_lapse() {
+    let rows = format!("{DOCS}; INSERT INTO docs VALUES (-2, 'first'), (-1, 'second')");
+    let (world, _file) = world_with(SHAPES, &rows, &["--jwt-secret", KEY]).await;
+    let window = async |lifetime, query: &str| {
+        let member = bearer(&world, &token(get_current_timestamp(), lifetime));
+        member.get(&format!("/v1/shapes/docs?order_by=id&{query}")).await
+    };
+    window(3600, "limit=1&offset=-1").await;
+    let first = window(LIFETIME, "limit=1&offset=-1").await;
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    let grow = async || {
+        let second = window(3600, &format!("limit=2&grows_from=1&{}", first.place())).await;
+        ensure!(second.status == 200, "{second:?}");
+        Ok(second)
+    };
+    let second = eventually("the first growth", PATIENCE, grow).await.unwrap();
+    assert_eq!(second.header("electric-offset"), first.header("electric-offset"));
+    let third = window(3600, &format!("limit=9&grows_from=2&{}", second.place())).await;
+    assert_eq!(third.status, 409, "{third:?}");
+    assert_eq!(third.header("sharedview-refetch-reason"), "access_lapsed");
+}
+
 /// A search of 2,000 rows, none of which matches it.
 const SEARCHED: &str = "INSERT INTO docs SELECT n, repeat(md5(n::text), 8) FROM generate_series(10, 2009) n";
 
