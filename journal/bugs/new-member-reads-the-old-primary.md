@@ -14,6 +14,8 @@ A new stream waits for the end of the log of the server that the leader follows.
 
 A standby stops streaming before it is promoted. So the leader counts the primary's standbys whenever it reads that position. For ten minutes after one has gone, it first connects afresh to its own address and to every other host that is up, and ends its session if it finds a new primary.
 
+A physical slot that is idle when the leader's session begins counts as a standby that has just gone. So the rule also holds if the leader changes or reconnects during the promotion.
+
 We did not connect afresh at all times, since that would be up to a hundred connections a second on every database.
 
 ## Cost
@@ -22,11 +24,11 @@ A primary with standbys gets one more query for each shared reading of the posit
 
 ## What is left
 
-The old window remains if the old primary still counts the standby, as when the network between them is cut, and if the new primary was never its standby. No engine can do better while it cannot reach the new primary, or while its resolver still gives the old address. So the manual still says to stop the old primary first.
+The old window remains if the old primary still counts the standby, as when the network between them is cut, if the standby had no slot and left before the session began, and if the new primary was never its standby. No engine can do better while it cannot reach the new primary, or while its resolver still gives the old address. So the manual still says to stop the old primary first.
 
 ## Tests
 
-`no_new_stream_begins_on_a_primary_that_has_just_been_replaced`, in `handovers.rs` of `postgres`.
+`no_new_stream_begins_on_a_primary_that_has_just_been_replaced` and `a_standby_that_left_before_the_session_began_may_have_been_promoted`, in `handovers.rs` of `postgres`. An expected failure there has a standby with no slot.
 
 ## Second reading
 

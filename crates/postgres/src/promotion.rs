@@ -216,16 +216,22 @@ pub async fn wait_for_standbys(session: &SessionState, position: Position) -> Re
     Ok(())
 }
 
-/// The most standbys that the primary has lately had, and when it last had them all.
+/// The most standbys that the primary has lately had, and when it last had them all. It is `None` until the primary answers.
 #[derive(Default)]
 pub struct StandbyCount(Option<(u32, Instant)>);
 
 impl StandbyCount {
-    /// Takes the primary's latest answer, and returns whether a standby has lately gone.
-    pub fn note(&mut self, Replication { other_walsenders: count, .. }: &Replication) -> bool {
-        let has_gone = self.0.is_some_and(|(most, at)| *count < most && at.elapsed() < PROMOTION_WINDOW);
+    /// Takes the primary's latest answer, and returns whether a standby has lately gone. One whose slot is idle when the
+    /// session begins may have gone just before.
+    pub fn note(
+        &mut self,
+        Replication { other_walsenders: count, physical_slots, .. }: &Replication,
+    ) -> bool {
+        let idle = physical_slots.iter().filter(|slot| !slot.is_active && slot.received.is_some());
+        let (most, at) = self.0.get_or_insert_with(|| (count + idle.count() as u32, Instant::now()));
+        let has_gone = count < most && at.elapsed() < PROMOTION_WINDOW;
         if !has_gone {
-            self.0 = (*count > 0).then(|| (*count, Instant::now()));
+            (*most, *at) = (*count, Instant::now());
         }
         has_gone
     }
@@ -234,7 +240,7 @@ impl StandbyCount {
 /// Ends the session if its primary has just been replaced. A new stream must not begin before what the application has
 /// committed on the new one, so it cannot wait for [`spawn`] to notice. A standby stops streaming before it is promoted.
 pub async fn confirm_primary(session: &SessionState) -> Result<()> {
-    if session.standbys.lock().0.is_none() {
+    if matches!(session.standbys.lock().0, Some((0, _))) {
         return Ok(());
     }
     let replication = session.call(Priority::Move, REPLICATION, &[]).await?;

@@ -176,23 +176,35 @@ async fn no_new_stream_begins_on_a_primary_that_has_just_been_replaced() -> Resu
     tokio::try_join!(run(true), run(false)).map(drop)
 }
 
+/// Whether a session that began after the promotion goes on trusting the old primary once its address has moved.
+async fn trusts_a_primary_replaced_earlier(keeps_slot: bool) -> Result<bool> {
+    let old = Postgres::start().await?;
+    let (standby, name) = (old.standby(free_port()?, &[]).await?, sv_testbed::Proxy::start(old.port())?);
+    standby.promote().await?;
+    until(&old, "SELECT NOT EXISTS (SELECT FROM pg_stat_replication)").await?;
+    if !keeps_slot {
+        old.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots").await?;
+    }
+    let source = PostgresSource::new(source_config(Postgres::url_of_ports(&[name.port()])))?;
+    let follower = Follower::take(&source, Catalog::default()).await?;
+    follower.opened.session.visible_head().await?;
+    name.redirect(standby.port());
+    Ok(follower.opened.session.visible_head().await.is_ok())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_that_left_before_the_session_began_may_have_been_promoted() -> Result<()> {
+    assert!(!trusts_a_primary_replaced_earlier(true).await?);
+    Ok(())
+}
+
 /// The leader looks at its address every few seconds, and may happen to do so in time. So this tries more than once.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a new stream would begin on the old primary")]
-async fn known_issue_a_primary_that_has_seen_no_standby_leave_is_trusted_for_seconds() {
-    let is_trusted = async || {
-        let old = Postgres::start().await?;
-        let (standby, name) = (old.standby(free_port()?, &[]).await?, sv_testbed::Proxy::start(old.port())?);
-        standby.promote().await?;
-        until(&old, "SELECT NOT EXISTS (SELECT FROM pg_stat_replication)").await?;
-        let source = PostgresSource::new(source_config(Postgres::url_of_ports(&[name.port()])))?;
-        let follower = Follower::take(&source, Catalog::default()).await?;
-        follower.opened.session.visible_head().await?;
-        name.redirect(standby.port());
-        anyhow::Ok(follower.opened.session.visible_head().await.is_ok())
-    };
+async fn known_issue_a_primary_that_has_no_trace_of_a_standbys_leaving_is_trusted_for_seconds() {
     for _ in 0..3 {
-        assert!(!is_trusted().await.unwrap(), "a new stream would begin on the old primary");
+        let is_trusted = trusts_a_primary_replaced_earlier(false).await.unwrap();
+        assert!(!is_trusted, "a new stream would begin on the old primary");
     }
 }
 
