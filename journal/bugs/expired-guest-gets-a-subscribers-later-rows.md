@@ -27,13 +27,14 @@ On a busy subscriber, queries with `now()` refetch after an outage of one to two
 
 ## What is left
 
-- A shorter outage can admit a row that was written up to two seconds after the last tick.
-- If Postgres crashes while the engine is down, it forgets how far the log was broadcast. Up to the crash, the clock then stops only if the publisher's time shows the lapse too. A publisher whose clock is behind can hide as much of it.
+A shorter outage can admit a row that was written up to two seconds after the last tick.
 
 ## Tests
 
-The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. Two expected failures there show what is left. Real processes under steady replicated writes also sent no late row after a kill, a pause, and a crash of Postgres during either.
+The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. An expected failure there shows what is left. Real processes under steady replicated writes also sent no late row after a kill, a pause, and a crash of Postgres during either.
 
 ## Second reading
 
 The fix caused two bugs: [a failover could stop `now()` for good](failover-in-a-replicated-import-stops-now-for-good.md), and [an outage began an incarnation for each replicated commit](outage-begins-an-incarnation-for-each-replicated-commit.md).
+
+Two cases that it left [are fixed too](subscribers-outage-is-missed-after-a-crash-or-a-failover.md).

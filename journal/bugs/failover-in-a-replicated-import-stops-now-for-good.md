@@ -22,10 +22,10 @@ With both this fix and [the other](outage-begins-an-incarnation-for-each-replica
 
 One more commit for each stop. The clock then ticks for a minute even if nobody uses it any more.
 
-## What is left
+## What it left
 
-A reader that heard more of the last leader than both its successor and the saved log did still applies the outage's rows by the old time.
+A reader that heard more of the last leader than both its successor and the saved log did applied the outage's rows by the old time. [That is fixed](subscribers-outage-is-missed-after-a-crash-or-a-failover.md).
 
 ## Tests
 
-`the_clock_goes_on_after_a_failover_within_a_replicated_transaction` and the two tests of `a_reader_that_is_past_where_the_clock_stops`, in [`subscribers.rs`](../../crates/ingest/tests/ingest/subscribers.rs). One of those is an expected failure.
+`the_clock_goes_on_after_a_failover_within_a_replicated_transaction` and the two tests of `a_reader_that_is_past_where_the_clock_stops`, in [`subscribers.rs`](../../crates/ingest/tests/ingest/subscribers.rs).

@@ -137,13 +137,22 @@ pub async fn goes_on(session: &dyn SourceSession, saved: &SavedLog) -> Result<bo
     Ok(saved.was_heard && is_same_run && starts.last().is_none_or(|start| start.incarnation == current))
 }
 
-/// Returns the incarnations that begin after the end of the saved log, in order. It begins a new one if it must.
-pub async fn ahead(
-    session: &dyn SourceSession,
-    saved: &SavedLog,
-) -> Result<Vec<IncarnationStart>, IngestError> {
+/// What lies beyond the end of the saved log.
+#[derive(Default)]
+pub struct Ahead {
+    /// The incarnations that begin there, in order.
+    pub starts: Vec<IncarnationStart>,
+    /// No earlier leader took a reader past here.
+    pub limit: Position,
+    /// Whether a leader was there up to the first of `starts`. After a crash of the source, that may be only a bound.
+    pub was_led: bool,
+}
+
+/// It begins a new incarnation if it must.
+pub async fn ahead(session: &dyn SourceSession, saved: &SavedLog) -> Result<Ahead, IngestError> {
     let Checkpoint { epoch, position, catalog } = &saved.checkpoint;
     let RestartRecord { mut starts, broadcast_limit, is_same_run } = session.restart_record(saved).await?;
+    let was_led = is_same_run && starts.last().is_none_or(|it| it.incarnation == catalog.lineage.current());
     if !((saved.was_heard || planted!("memory-restore-unnoticed")) && is_same_run) {
         let end = broadcast_limit.unwrap_or(saved.broadcast.max(saved.anchor.position));
         let after = starts.last().map_or(end, |last| end.max(last.after));
@@ -152,5 +161,6 @@ pub async fn ahead(
     let passed = starts.iter().position(|start| start.incarnation == catalog.lineage.current());
     let ahead = starts.into_iter().skip(passed.map_or(0, |index| index + 1));
     // A restore may go back to between the anchor and the saved position. Neither history has a transaction there.
-    Ok(ahead.map(|start| IncarnationStart { after: start.after.max(*position), ..start }).collect())
+    let starts = ahead.map(|start| IncarnationStart { after: start.after.max(*position), ..start }).collect();
+    Ok(Ahead { starts, limit: broadcast_limit.unwrap_or_default(), was_led })
 }

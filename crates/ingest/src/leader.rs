@@ -21,7 +21,7 @@ use crate::batcher::Batcher;
 use crate::clock::{LocalCommit, is_lapse};
 use crate::continuity::{Discontinuity, Proof};
 use crate::election::{StepDown, next_events};
-use crate::incarnations::{self, Timekeeper};
+use crate::incarnations::{self, Ahead, Timekeeper};
 use crate::ingester::Phase;
 use crate::leadership::Leadership;
 use crate::netting::{Changes, Netting};
@@ -59,6 +59,10 @@ pub struct Leader {
     last_local: LocalCommit,
     /// Readers may have all that is up to here from earlier leaders, if only the first part of the last transaction.
     inherited: Position,
+    /// [`Ahead::limit`]. A reader may have heard more of the last leader than this one did.
+    inherited_limit: Position,
+    /// [`Ahead::was_led`].
+    was_led: bool,
     netting: Netting,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
@@ -79,7 +83,7 @@ impl Leader {
         phase: watch::Sender<Phase>,
         saved: &SavedLog,
         proof: Option<Proof>,
-        starts: Vec<IncarnationStart>,
+        Ahead { starts, limit, was_led }: Ahead,
     ) -> Leader {
         let Checkpoint { epoch, position, catalog } = saved.checkpoint.clone();
         let netting = Netting::new(catalog, config.transaction_memory_bytes, config.spill_directory.clone());
@@ -108,6 +112,8 @@ impl Leader {
             clock: saved.clock,
             last_local: LocalCommit { time: saved.clock.0.unwrap_or_default(), read_at: Instant::now() },
             inherited: saved.broadcast.max(saved.anchor.position),
+            inherited_limit: limit,
+            was_led,
             open: None,
             last_batch: Instant::now(),
             alive: false,
@@ -320,9 +326,9 @@ impl Leader {
         if !self.has_clock() || next.position <= after || self.timekeeper.last_reading.is_none_or(is_soon) {
             return Ok(());
         }
-        // Up to an end that is already named, a leader was there to keep time, and an earlier end would make all its
-        // clients refetch. But after a crash of the source that end is only a bound, so the publisher's time is heard too.
-        let is_late = is_lapse(self.last_local.time, next.committed_at);
+        // If a leader was there up to an end that is already named, it kept time, and an earlier end would make all its
+        // clients refetch. But it may have stalled, so the publisher's time is heard too.
+        let is_late = !self.was_led || is_lapse(self.last_local.time, next.committed_at);
         if self.starts.first().is_none_or(|named| next.position <= named.after && is_late) {
             tracing::info!(%after, "nobody kept time while rows were replicated, so queries with now() refetch");
             self.end_incarnation(after).await?;
@@ -349,7 +355,11 @@ impl Leader {
             self.netting.begin_incarnation(self.starts[0].after, self.starts[passed - 1].incarnation);
             self.starts.drain(..passed);
             if origin != Origin::Local && self.has_clock() {
-                // A reader that an earlier leader took past here misses the stop, and would wait for ticks for ever.
+                // A reader that an earlier leader took past here misses the stop. A further incarnation gives it the
+                // catalog before anything that came after that leader, and the join keeps it from waiting for ever.
+                if self.starts.is_empty() && anchor.position <= self.inherited_limit {
+                    self.end_incarnation(self.inherited_limit).await?;
+                }
                 self.leadership.session.emit(Some(CatalogEvent::Joined(Clock::table()))).await?;
                 self.netting.catalog_event(CatalogEvent::Left(Clock::TABLE));
             }

@@ -161,8 +161,7 @@ async fn the_clock_stops_although_a_crash_of_the_source_hides_when_the_leader_le
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the clock is stale")]
-async fn known_issue_a_crash_and_a_publishers_slow_clock_hide_no_lapse() {
+async fn a_crash_and_a_publishers_slow_clock_hide_no_lapse() {
     replicate_before_a_crash(10_000).await;
 }
 
@@ -318,8 +317,7 @@ async fn a_reader_that_is_past_where_the_clock_stops_is_not_left_with_a_frozen_o
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the clock is stale")]
-async fn known_issue_a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row() {
+async fn a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row() {
     let (_world, _leader, reader, late) = fail_over_behind_the_reader().await;
     let catalog = reader.transaction(late).await.catalog;
     assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
