@@ -50,9 +50,9 @@ A review of `ccd6d130` found nine more bugs. Five of them had one of two causes.
 
 With no `revision`, a late deploy of B after A, B and A cannot be told from a second try, and is applied. With neither a revision nor a pool, a node with an empty directory serves a file that the cluster has never seen replaced.
 
-A rollback to a lower revision keeps serving the higher. A node cannot tell it from a late deploy, and the released manual promises that such a node serves the file in force. This and the late deploy have expected failures in [`shape_instructions.rs`](../crates/sharedview/tests/protocol/shape_instructions.rs).
+[No node can fix that late deploy](bugs/rollback-to-a-lower-revision-keeps-the-higher.md#a-late-deploy-with-no-revision). It has an expected failure in [`shape_instructions.rs`](../crates/sharedview/tests/protocol/shape_instructions.rs).
 
-A physical copy of a database has the original's identity. So a deployment that begins on such a copy with no log, or is refreshed by one a second time, takes the original's shapes. A standby does not own its directory and saves no date, so its own restart counts as a new deploy.
+[A physical copy at the original's address](bugs/physical-copy-brings-its-shapes-along.md#what-is-left) takes the original's shapes. A standby does not own its directory and saves no date, so its own restart counts as a new deploy.
 
 After a promotion, a change that was signalled just before can wait about 10 s, since its node first waits for the old primary's position. The node warns meanwhile. This has no test.
 
@@ -77,4 +77,4 @@ These held:
 
 The new tests all fail against `e2cbe868`. Three stop early there, at `pool`, at the large file and at the change of limits. The two changed tests are as strict as before: neither allows a row under the replaced shape, and both require the other shape to be served.
 
-Three things were left. A tool that rolls back to a lower revision gets healthy nodes that serve the higher one, as the manual says. More than sixteen unrelated files with no pool still push each other out of the catalog. A bad file that is the first of its pool passes the health check with a warning.
+Three things were left. A tool that rolled back to a lower revision got healthy nodes that served the higher one, which [is fixed](bugs/rollback-to-a-lower-revision-keeps-the-higher.md). More than sixteen unrelated files with no pool still push each other out of the catalog. A bad file that is the first of its pool passes the health check with a warning.

@@ -12,7 +12,7 @@ Revisions were compared only between files that one node had seen replace each o
 
 ## Fix
 
-Every file with a `revision` or a `pool` is logged. In a pool, the lower revision takes the higher. Without one, it refuses the shapes that differ. [The design](../shapes-in-force.md) has what this costs, and what failed.
+Every file with a `revision` or a `pool` is logged. In a pool, a running node with the lower revision takes the higher. [Any other](rollback-to-a-lower-revision-keeps-the-higher.md) refuses the shapes that differ. [The design](../shapes-in-force.md) has what this costs, and what failed.
 
 ## Test
 

@@ -20,4 +20,4 @@ A record is this deployment's if the catalog already has its version, whatever d
 
 ## Second reading
 
-A second model read the fix. A single process still went back to its earlier file after such a move. But [a later restart can miss the node that moved first](node-that-moves-with-a-new-file-leaves-its-fellows.md).
+A second model read the fix. A single process still went back to its earlier file after such a move. But [a later restart could miss the node that moved first](node-that-moves-with-a-new-file-leaves-its-fellows.md).

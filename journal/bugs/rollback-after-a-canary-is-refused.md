@@ -17,3 +17,7 @@ The first old node to restart logged the new file as hearsay against its former 
 ## Test
 
 `a_restart_takes_back_a_file_that_a_canary_had_first`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
+
+## Second reading
+
+A second model read the fix, ran its test and the scripts about canaries, and found no leak. From reading only: hearsay for a file that its fellows once replaced is now ordered by date alone. So it is lost if the leaving node's clock is behind by more than the time since their last change.

@@ -38,7 +38,7 @@ async fn replace(
     for version in versions.into_iter().rev() {
         all.change_shapes(ShapesVersion { database: Some(session.database().into()), ..version });
     }
-    if all.named_shapes != kept {
+    if all.named_shapes != kept || session.were_shapes_kept_elsewhere().await? {
         session.keep_shapes(&all.named_shapes).await?;
     }
     Ok(all.named_shapes)
@@ -57,7 +57,9 @@ pub async fn carry_over(session: &dyn SourceSession, saved: Option<&SavedLog>) -
     let mut versions = Vec::from_iter(logged.map(|it| carry(it, is_logs_source)));
     // With no log, an upgrade of Postgres looks the same as another deployment's dump.
     let possible = kept.iter().filter(|it| saved.is_none() || is_of(it, followed) || is_of(it, here));
-    versions.extend(possible.map(|it| carry(it, is_of(it, followed))));
+    // A change of address looks the same as another deployment's physical copy, unless the log has the same versions.
+    let may_be_copy = session.were_shapes_kept_elsewhere().await?;
+    versions.extend(possible.map(|it| carry(it, is_of(it, followed) && !may_be_copy)));
     replace(session, &kept, versions).await.map(drop)
 }
 

@@ -23,6 +23,10 @@ impl FileId {
     pub fn of(text: &str) -> FileId {
         FileId(u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes")))
     }
+
+    fn as_hearsay(self) -> FileId {
+        FileId::of(&format!("hearsay {}", self.0))
+    }
 }
 
 /// A named shape as one file defines it.
@@ -68,7 +72,7 @@ impl ShapesVersion {
         self.is_hearsay == other.is_hearsay && self.is_for_same_nodes(other)
     }
 
-    fn is_for_same_nodes(&self, other: &ShapesVersion) -> bool {
+    pub fn is_for_same_nodes(&self, other: &ShapesVersion) -> bool {
         match (&self.pool, &other.pool) {
             (Some(ours), Some(theirs)) => ours == theirs,
             _ => self.files.iter().any(|file| other.files.contains(file)),
@@ -80,13 +84,19 @@ impl ShapesVersion {
     pub fn may_replace(&self, other: &ShapesVersion) -> bool {
         if self.is_hearsay || other.is_hearsay {
             return !other.is_hearsay
-                && self.is_for_same_nodes(other)
+                && (self.is_for_same_nodes(other) || self.has_parted_from(other))
                 && self.is_after(other)
                 && !other.settles(self);
         }
         (self.pool.is_none() && other.pool.is_none() && self.revision > other.revision)
             && self.shares_a_shape_with(other)
             && !self.is_related_to(other)
+    }
+
+    /// Whether this is hearsay against a version that an earlier node left for one of the other's files. With no pool,
+    /// that node may still be a fellow of the one that left later.
+    fn has_parted_from(&self, other: &ShapesVersion) -> bool {
+        other.pool.is_none() && other.files.iter().any(|file| self.files[1..].contains(&file.as_hearsay()))
     }
 
     /// Whether the other is hearsay that this version confirms or replaces. Not all hearsay lists its own file.
@@ -121,7 +131,7 @@ impl ShapesVersion {
     /// What to log when a node has left `former` for this file at that date, and may or may not have been meant to bring
     /// its fellows along. It lists neither this file nor its pool, so settling it never joins two sets of nodes.
     pub fn as_hearsay_against(&self, former: &ShapesVersion, number: u64) -> ShapesVersion {
-        let files = vec![FileId::of(&format!("hearsay {}", self.text))];
+        let files = vec![self.files[0].as_hearsay()];
         let mut hearsay = ShapesVersion { number, files, pool: None, is_hearsay: true, ..self.clone() };
         hearsay.note_replaced(former);
         hearsay

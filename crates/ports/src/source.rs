@@ -234,6 +234,12 @@ pub trait SourceSession: Send + Sync + 'static {
         ""
     }
 
+    /// Whether the session that kept the shapes had none of this one's [addresses](Source::addresses). Nothing else tells
+    /// a physical copy from its original.
+    async fn were_shapes_kept_elsewhere(&self) -> Result<bool, IngestError> {
+        Ok(false)
+    }
+
     /// What was last given to [`SourceSession::keep_shapes`], by any session.
     async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
         Ok(Vec::new())

@@ -37,6 +37,8 @@ use crate::symptoms::Symptoms;
 use crate::visibility::{PendingCommits, Snapshot};
 use crate::{collations, incarnations, read};
 
+const KEPT_SHAPES: &str = "SELECT coalesce(json_agg(version), '[]') \
+    FROM @name@.facts, json_array_elements(message::json) version WHERE history = 'shapes'";
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the application may be queued behind one attempt to lock its table, in milliseconds. The longest
 /// is under Postgres's `deadlock_timeout`, so that in a deadlock it is the engine that gives way.
@@ -382,10 +384,18 @@ impl SourceSession for Session {
         sv_ports::database_of(&self.0.acquired.identity)
     }
 
+    async fn were_shapes_kept_elsewhere(&self) -> Result<bool, IngestError> {
+        #[derive(serde::Deserialize)]
+        struct Kept {
+            addresses: Option<Vec<u64>>,
+        }
+        let kept: Vec<Kept> = self.0.call(Priority::Move, KEPT_SHAPES, &[]).await?;
+        let here = self.0.target.hosts.hashes();
+        Ok(kept.into_iter().filter_map(|it| it.addresses).any(|at| !at.iter().any(|it| here.contains(it))))
+    }
+
     async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
-        let sql = "SELECT coalesce(json_agg(version), '[]') \
-            FROM @name@.facts, json_array_elements(message::json) version WHERE history = 'shapes'";
-        Ok(self.0.call(Priority::Move, sql, &[]).await?)
+        Ok(self.0.call(Priority::Move, KEPT_SHAPES, &[]).await?)
     }
 
     /// This row stays in `facts`. The decoder ignores it, as another history's. A table of its own
@@ -394,10 +404,11 @@ impl SourceSession for Session {
         let sql = "WITH former AS (DELETE FROM @name@.facts WHERE history = 'shapes') \
             INSERT INTO @name@.facts SELECT 'shapes', $1::json FROM @name@.require_slot($2, $3) RETURNING NULL";
         let AcquiredSlot { slot, walsender, .. } = &self.0.acquired;
-        Ok(self
-            .0
-            .call(Priority::Move, sql, &[&in_ascii(&serde_json::json!(versions)), slot, walsender])
-            .await?)
+        let mut kept = serde_json::json!(versions);
+        for version in kept.as_array_mut().into_iter().flatten() {
+            version["addresses"] = self.0.target.hosts.hashes().into();
+        }
+        Ok(self.0.call(Priority::Move, sql, &[&in_ascii(&kept), slot, walsender]).await?)
     }
 
     async fn keep_time(&self, time: ReplicatedTime) -> Result<bool, IngestError> {

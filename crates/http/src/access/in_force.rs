@@ -170,7 +170,7 @@ impl State {
                 |it: &ShapesVersion| it.database.is_some() && it.database == recalled.database;
             logged.is_some_and(|it| is_same_database(it) || it.number == recalled.number)
         });
-        let LoadedShapes { version, file, unreadable, .. } = &*self.current;
+        let LoadedShapes { file, unreadable, .. } = &*self.current;
         self.unreadable = unreadable.clone();
         let (mut limits, mut withheld) = (file.limits.on_node_with(self.view_bytes), Withheld::default());
         let mut contest = |other: &ShapesFile, withheld: &mut BTreeSet<String>| {
@@ -178,11 +178,7 @@ impl State {
             let names = file.shapes.keys().chain(other.shapes.keys());
             withheld.extend(names.filter(|name| !file.defines_alike(name, other)).cloned());
         };
-        if let Some(own) = self
-            .own
-            .as_ref()
-            .filter(|own| self.recalled.is_some() || own.version.revision >= version.revision)
-        {
+        if let Some(own) = &self.own {
             contest(&own.file, &mut withheld.by_own_file);
         }
         for higher in Vec::from_iter(self.possible_successors().cloned()) {

@@ -39,7 +39,7 @@ const OVERTAKEN: &str =
     "a later change was made while it waited. Bring it up to date, or send SIGHUP to apply it";
 const UNCHECKED: &str = "it has yet to be checked";
 const WAITING: &str = "it waits for Postgres, the leader or a locked table";
-const LOWER_REVISION: &str = "the file in force has a higher `revision`";
+const LOWER_REVISION: &str = "the file in force has a higher `revision`. Bring it up to date, or raise its `revision` to go back to it";
 const KEPT_SHAPES: &str = "SELECT coalesce(json_agg(version), '[]') \
     FROM @name@.facts, json_array_elements(message::json) version WHERE history = 'shapes'";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
@@ -477,7 +477,9 @@ impl Keeper {
             let overruled = if is_request { self.in_force.hearsay() } else { Vec::new() };
             for hearsay in &overruled {
                 version.number = version.number.max(hearsay.number);
-                version.note_replaced(hearsay);
+                if hearsay.is_for_same_nodes(&old.version) {
+                    version.note_replaced(hearsay);
+                }
             }
             let goes_back = self.former().is_some_and(|it| it.files[1..].contains(&new.version.files[0]));
             version.is_deliberate = is_request || goes_back;

@@ -268,8 +268,10 @@ async fn a_lower_revision_never_replaces_a_higher() -> Result<()> {
             fs::write(&record, &first_record)?;
         }
         engine.restart().await?;
-        assert_eq!(eventually("rows", PATIENCE, || rows(&engine, "mine")).await?, [1], "{late}");
+        refuses(&engine, "added, mine, retired").await?;
         warns(&engine, "a higher `revision`").await?;
+        fs::write(&file, tight(5))?;
+        assert_eq!(eventually("rows", PATIENCE, || rows(&engine, "mine")).await?, [1], "{late}");
     }
     engine.stop().await?;
     fs::write(&file, loose(6))?;

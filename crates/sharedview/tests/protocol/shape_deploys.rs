@@ -84,6 +84,8 @@ async fn a_tightening_outlasts_the_log_the_slot_and_every_data_directory() -> Re
     drop_slots(&postgres).await?;
     fs::write(&file, loose)?;
     engine.restart().await?;
+    refuses(&engine, "added, mine, retired").await?;
+    fs::write(&file, format!("revision = 2{}", tight()))?;
     assert_eq!(first_rows(&engine).await?, [1]);
     Ok(())
 }
@@ -108,8 +110,13 @@ async fn after_another_build(postgres: &Postgres, line: &str) -> Result<(NamedTe
 #[tokio::test]
 async fn a_file_in_force_is_still_served_although_a_new_one_may_not_write_months_so() -> Result<()> {
     let postgres = Postgres::start().await?;
-    let (_file, mut engine) = after_another_build(&postgres, "limits.max_offset_age = '1M'").await?;
+    let (file, mut engine) = after_another_build(&postgres, "limits.max_offset_age = '1M'").await?;
     engine.restart().await?;
+    refuses(&engine, "added, mine, retired").await?;
+    engine.stop().await?;
+    fs::write(&file, tight())?;
+    engine.restart().await?;
+    warns(&engine, "a higher `revision`").await?;
     assert_eq!(first_rows(&engine).await?, [1]);
     Ok(())
 }
@@ -225,9 +232,10 @@ async fn a_lower_revision_is_not_served_where_no_directory_is_kept() -> Result<(
         refuses(node, "added, mine, retired").await?;
         warns(node, "give it a `pool`").await?;
     }
-    for node in [&customers, &container(&cluster, &in_pool("customers", &old)).await?.1] {
-        assert_eq!(first_rows(node).await?, [1]);
-    }
+    assert_eq!(first_rows(&customers).await?, [1]);
+    let (_file, late) = container(&cluster, &in_pool("customers", &old)).await?;
+    refuses(&late, "added, mine, retired").await?;
+    assert_eq!(first_rows(&customers).await?, [1]);
     serves(&staff, &[1, 2, 3]).await
 }
 

@@ -289,10 +289,23 @@ async fn is_loose_after(files: &[String], again: usize) -> Result<bool> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a rollback keeps serving the higher revision")]
-async fn known_issue_a_rollback_to_a_lower_revision_changes_nothing() {
-    let files = [format!("revision = 1{}", tight()), format!("revision = 2{LOOSE}")];
-    assert!(!is_loose_after(&files, 0).await.unwrap(), "a rollback keeps serving the higher revision");
+async fn a_rollback_to_a_lower_revision_refuses_the_shapes_that_differ_until_it_is_raised() -> Result<()> {
+    let (_postgres, file, mut engine) = single(&format!("revision = 1{}", tight())).await?;
+    change(&engine, &file, &format!("revision = 2{LOOSE}"))?;
+    recorded(&engine, "revision = 2").await?;
+    fs::write(&file, format!("revision = 1{}", tight()))?;
+    for keeps_directory in [true, true, false] {
+        engine.stop().await?;
+        if !keeps_directory {
+            engine.wipe()?;
+        }
+        engine.restart().await?;
+        refuses(&engine, "added, mine, retired").await?;
+        warns(&engine, "raise its `revision`").await?;
+    }
+    change(&engine, &file, &format!("revision = 3{}", tight()))?;
+    assert_eq!(first_rows(&engine).await?, [1]);
+    Ok(())
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use sv_testbed::{Engine, Postgres, eventually};
 
 use crate::TASKS;
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, warns};
+use crate::shape_changes::{LOOSE, change, file_of, refuses, tight, warns};
 use crate::shape_deploys::{cluster, container, drop_slots, first_rows, serves};
 use crate::shape_instructions::{recorded, single, successor};
 
@@ -56,7 +56,10 @@ async fn a_move_to_a_new_database_does_not_bring_back_a_replaced_file() -> Resul
     drop_slots(&new).await?;
     let (file, mut moved) = successor(&new, &engine, &loose)?;
     moved.wait_until_healthy().await?;
+    refuses(&moved, "added, mine, retired").await?;
+    fs::write(&file, &tight)?;
     assert_eq!(first_rows(&moved).await?, [1]);
+    fs::write(&file, &loose)?;
 
     // With no log, nothing shows whose dump it is.
     for (meant, expected) in [(&loose, &[1, 2][..]), (&tight, &[1])] {
@@ -179,30 +182,55 @@ async fn a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_d
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replaced file is served")]
-async fn known_issue_a_node_that_moves_with_a_new_file_no_longer_follows_its_fellows() {
-    let rows_of_first = async {
-        let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
-        let ((file, mut node), (_file, mut fellow)) =
-            (container(&before, &tight()).await?, container(&before, LOOSE).await?);
-        change(&node, &file, LOOSE)?;
-        for node in [&mut node, &mut fellow] {
-            recorded(node, "database").await?;
-            node.stop().await?;
+async fn a_node_that_moved_with_a_new_file_is_in_doubt_when_a_fellow_moves_with_another() -> Result<()> {
+    let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
+    let ((file, mut node), (_file, mut fellow)) =
+        (container(&before, &tight()).await?, container(&before, LOOSE).await?);
+    change(&node, &file, LOOSE)?;
+    for node in [&mut node, &mut fellow] {
+        recorded(node, "database").await?;
+        node.stop().await?;
+    }
+    let (second, mut moved) = (format!("# Second{LOOSE}"), Vec::new());
+    for (node, shapes) in [(&node, &second), (&fellow, &format!("# Third{}", tight()))] {
+        let (file, mut flags) = file_of(shapes)?;
+        flags.data_dir = Some(node.data_dir());
+        let mut node = after.spawn_with("serve", flags)?;
+        node.wait_until_healthy().await?;
+        first_rows(&node).await?;
+        moved.push((file, node));
+    }
+    let (file, node) = &moved[0];
+    warns(node, "may be for other nodes").await?;
+    refuses(node, "added, mine, retired").await?;
+
+    // It may have joined other nodes, so a signal to it must not give its file to its former fellows.
+    change(node, file, &second)?;
+    assert_eq!((first_rows(node).await?, first_rows(&moved[1].1).await?), (vec![1, 2], vec![1]));
+    refuses(&container(&after, LOOSE).await?.1, "added, mine, retired").await
+}
+
+#[tokio::test]
+async fn a_physical_copy_at_another_address_does_not_bring_its_shapes_into_force() -> Result<()> {
+    let (staging, _file, original) = single(&of_revision(2, LOOSE)).await?;
+    recorded(&original, "database").await?;
+    let (port, own) = (sv_testbed::free_port()?, of_revision(1, &tight()));
+    let ((file, flags), directory) = (file_of(&own)?, tempfile::tempdir()?);
+    for has_log in [false, true] {
+        let copy = staging.standby(port, &[]).await?;
+        copy.promote().await?;
+        let mut flags = flags.clone().flag("--database-url", copy.url());
+        flags.data_dir = Some(directory.path().into());
+        let mut engine = Engine::start_with(flags).await?;
+        if !has_log {
+            refuses(&engine, "added, mine, retired").await?;
+            change(&engine, &file, &own)?;
         }
-        let mut moved = Vec::new();
-        for (node, shapes) in [(&node, format!("# Second{LOOSE}")), (&fellow, format!("# Third{}", tight()))]
-        {
-            let (file, mut flags) = file_of(&shapes)?;
-            flags.data_dir = Some(node.data_dir());
-            let mut node = after.spawn_with("serve", flags)?;
-            node.wait_until_healthy().await?;
-            first_rows(&node).await?;
-            moved.push((file, node));
-        }
-        anyhow::Ok(rows(&moved[0].1, "mine").await.unwrap_or_default())
-    };
-    assert!(rows_of_first.await.unwrap() != [1, 2], "the replaced file is served");
+        assert_eq!(first_rows(&engine).await?, [1]);
+        recorded(&engine, "is_repeated").await?;
+        engine.stop().await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
