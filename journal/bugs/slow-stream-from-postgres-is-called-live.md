@@ -20,13 +20,21 @@ Queries say `behind` during a backfill that delays them. They learn of it some s
 
 While the leader lags, every idle long poll of every node gets a 503 about each 40 s, and its offset does not advance.
 
+## Syncs
+
+A sync still ended with `up-to-date` at whatever position had arrived, so a page that was opened after a write could say that it was current without that write. To leave the message out for as long as the node is late would freeze every client of a leader that stays three seconds behind.
+
+So a late node waits until it has what Postgres was known to have when the request came. That goal does not move, and the response has every change through it, so a steady lag only delays the answer. After 10 s, a request with an offset gets what has arrived, without `up-to-date`, and a first sync gets a 503, as one with a token always did.
+
+**Cost.** While a node is over two seconds late, each sync over HTTP takes that much longer, and twice that if it has several pages. At a lag of over 10 s none ends. A channel is unchanged, since it can say `behind`.
+
 ## What is left
 
-A sync, and changes that come late, still end with `up-to-date` at the position that has arrived, where the rows are exact. Electric's clients show nothing without one, so a leader that stayed three seconds behind would freeze them all. A 200 without it was weighed for idle long polls too, and not tried: some libraries treat every live response as if it had one, so only an error tells them all.
+A late change in a live response still ends with `up-to-date`, at a position where the rows are exact. No node can mend that. The message is the protocol's only end of a transaction: Electric's client shows nothing until it comes, and resumes an event stream from it. A lagging node can therefore send it with late changes, or show no changes for as long as it lags. To wait for the backlog, as a sync does, would only make them later, and Postgres would again be ahead when they were sent.
 
 ## Tests
 
-`a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is` and `an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_postgres_is_behind` in the protocol tests. `known_issue_a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind` shows what is left.
+`a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is`, `an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_postgres_is_behind` and `a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind` in the protocol tests. `known_issue_a_late_change_does_not_end_with_up_to_date` shows what is left.
 
 ## Second reading
 

@@ -5,15 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
+use sv_engine::TICK;
 use sv_model::{Catalog, Epoch, Incarnation, Position};
 use sv_ports::{Ingest, Log, Relays, Store};
 use sv_query::{Shape, Subset};
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
 use crate::config::Config;
 use crate::edge::{Edge, Supply};
-use crate::front::Front;
+use crate::front::{Front, PATIENCE};
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
 use crate::named_shapes::{ShapesJudge, WITHDRAWN};
@@ -170,6 +172,24 @@ impl Serve {
             let all = Vec::from_iter(self.front.registry.read().all().cloned());
             all.iter().for_each(|shared| shared.wake_clients());
         }
+    }
+
+    /// Whether the log reaches this node late, and the source is known to be past the position.
+    pub fn is_source_past(&self, position: Position) -> bool {
+        position < self.front.awaited.get()
+    }
+
+    /// While the log reaches this node late, waits for as much of it as the source is known to have now. That goal does not
+    /// move, so a steady lag only delays the caller. Returns false if the node has not got there after some seconds.
+    pub async fn await_backlog(&self) -> Result<bool, Refusal> {
+        let goal = self.front.awaited.get();
+        // The goal may lie inside a record of the WAL, and the node then just stops being late.
+        let arrival = async {
+            while self.front.frontier() < goal.min(self.front.awaited.get()) {
+                sleep(TICK).await;
+            }
+        };
+        self.front.hearing.unless_let_go(async { Ok(timeout(PATIENCE, arrival).await.is_ok()) }).await
     }
 
     /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that

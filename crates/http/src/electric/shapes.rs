@@ -30,13 +30,16 @@ use crate::electric::reply::Reply;
 use crate::electric::request::{Continuation, Due, Mode};
 use crate::electric::start::Start;
 use crate::pages::PageReader;
-use crate::stream::framer::{Format, Framer};
+use crate::stream::framer::{Dialect, Format, Framer};
 use crate::stream::handle;
 use crate::stream::lift::Lift;
 use crate::stream::offset::{Offset, PageToken};
 use crate::transport::body::Body;
 use crate::transport::jitter::jittered;
 use crate::transport::problem::Problem;
+
+const HELD_UP: Refusal =
+    Refusal::Unavailable("this shape's changes are held up, as by a locked table or a backlog");
 
 pub struct Shapes {
     pub serve: Serve,
@@ -220,6 +223,10 @@ impl Shapes {
             }
             _ => {
                 Box::pin(self.admission.await_source(subscription, continuation.holder.as_ref())).await?;
+                // A holder has just waited for the source.
+                if continuation.holder.is_none() && !Box::pin(self.serve.await_backlog()).await? {
+                    return Err(HELD_UP);
+                }
                 self.admission.earliest_offset(subscription, grant);
                 (handle, Position::default(), None)
             }
@@ -236,7 +243,8 @@ impl Shapes {
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(_) if let Some(leap) = leap => {
                 let end = leap.through.expect("a leap is whole");
-                let up_to_date = leap.current || continuation.mode == Mode::LongPoll;
+                let up_to_date =
+                    leap.current && !self.serve.is_source_past(end) || continuation.mode == Mode::LongPoll;
                 let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
                 let body = Box::pin(changes_through(end, up_to_date, leap, subscription.follow(end), framer));
                 (Offset::Through(end), up_to_date, body.await?)
@@ -376,8 +384,15 @@ impl Shapes {
         let (now, wait) = (Instant::now(), jittered(self.heartbeat));
         let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
         let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &mut draining).await?;
-        if continuation.due == Due::Untold && !chunk.events.is_empty() {
+        let is_late = mode == Mode::CatchUp && chunk.current && self.serve.is_source_past(end);
+        if continuation.due == Due::Untold && (is_late || !chunk.events.is_empty()) {
             return Ok(None);
+        }
+        if is_late {
+            drop((chunk, feed));
+            return Box::pin(self.changes_after_backlog(subscription, [after, exact_from], dialect))
+                .await
+                .map(Some);
         }
         let end = end.max(exact_from);
         // Weighing the rows may read the source, which a metered request may do only under its meter.
@@ -392,6 +407,26 @@ impl Shapes {
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
         Ok(Some((Offset::Through(end), up_to_date, body)))
+    }
+
+    /// Ends a sync while the log reaches the node late. It is up to date only once it has what the source had when it asked.
+    /// All of that goes into one response, since a further request would have to wait for a further backlog.
+    async fn changes_after_backlog(
+        &self,
+        subscription: &Subscription,
+        [after, exact_from]: [Position; 2],
+        dialect: Dialect,
+    ) -> Result<Answer, Refusal> {
+        let up_to_date = self.serve.await_backlog().await?;
+        let end = subscription.head().max(exact_from);
+        // Clients treat an empty answer at the same offset as a broken cache.
+        if !up_to_date && end == after {
+            return Err(HELD_UP);
+        }
+        let mut feed = subscription.follow(after);
+        let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+        let body = changes_through(end, up_to_date, feed.next().await?, feed, framer).await?;
+        Ok((Offset::Through(end), up_to_date, body))
     }
 }
 
@@ -455,9 +490,7 @@ async fn wait_for_changes(
         // A long poll can end only with `up-to-date` or an error.
         if !may_wait && mode != Mode::CatchUp && chunk.events.is_empty() && feed.is_stalled() {
             if timer.deadline() >= later {
-                return Err(Refusal::Unavailable(
-                    "this shape's changes are held up, as by a locked table or a backlog",
-                ));
+                return Err(HELD_UP);
             }
             timer.as_mut().reset(later);
             may_wait = true;

@@ -233,9 +233,7 @@ async fn only_a_client_that_was_away_is_told_to_refetch_instead_of_replaying_a_h
 
 const IDLE: &str = "table=docs&where=id=1";
 
-/// Puts a change to [`IDLE`] behind a backlog of minutes, through which the log advances steadily. Returns once a long poll
-/// has been refused, with the last page before that and a stream that was open throughout.
-async fn lagging_leader() -> (World, Proxy, Page, Events) {
+async fn behind_proxy() -> (World, Proxy) {
     let postgres = Postgres::start().await.unwrap();
     let schema = "CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs VALUES (1), (2)";
     postgres.execute(schema).await.unwrap();
@@ -243,9 +241,21 @@ async fn lagging_leader() -> (World, Proxy, Page, Events) {
     let url = postgres.url().replace(&format!(":{}/", postgres.port()), &format!(":{}/", proxy.port()));
     let engine =
         Engine::start_with(options(&["--database-url", &url, "--heartbeat", "300ms"])).await.unwrap();
-    let world = World { client: Client::new(engine.port()), engine, postgres };
-    let mut page = world.shape(&format!("{IDLE}&offset=-1")).await;
+    (World { client: Client::new(engine.port()), engine, postgres }, proxy)
+}
+
+/// Returns what [`fall_behind`] does, and a stream that was open throughout.
+async fn lagging_leader() -> (World, Proxy, Page, Events) {
+    let (world, proxy) = behind_proxy().await;
+    let page = world.shape(&format!("{IDLE}&offset=-1")).await;
     let events = world.client.events(&format!("/v1/shape?{IDLE}"), &page).await;
+    let page = fall_behind(&world, &proxy, page).await;
+    (world, proxy, page, events)
+}
+
+/// Puts a change to [`IDLE`] behind a backlog of minutes, through which the log advances steadily. Returns once a long poll
+/// has been refused, with the last page before that.
+async fn fall_behind(world: &World, proxy: &Proxy, mut page: Page) -> Page {
     proxy.set(Link { bytes_per_second: Some(50_000), ..Link::default() });
     let write = "UPDATE docs SET body = repeat(md5(n::text), 30) WHERE id = 2";
     world.sql(&format!("DO $$ BEGIN FOR n IN 1..5000 LOOP {write}; COMMIT; END LOOP; END $$")).await;
@@ -260,7 +270,7 @@ async fn lagging_leader() -> (World, Proxy, Page, Events) {
         }
     };
     tokio::time::timeout(PATIENCE, refused).await.expect("it is still told that it is up to date");
-    (world, proxy, page, events)
+    page
 }
 
 #[tokio::test]
@@ -276,13 +286,45 @@ async fn an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is up to date without the change")]
-async fn known_issue_a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind() {
-    let (world, _proxy, page, _) = lagging_leader().await;
+async fn a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind() {
+    let (world, proxy, page, _) = lagging_leader().await;
     let resume = format!("{IDLE}&{}", page.place());
     let answered = async || Some(world.shape(&resume).await).filter(|it| it.status == 200).context("refused");
-    let messages = eventually("an answer", PATIENCE, answered).await.unwrap().messages();
-    assert!(ids(&messages) == [1] || up_to_date(&messages).is_none(), "it is up to date without the change");
+    let start = async |offset| world.shape(&format!("{IDLE}&offset={offset}")).await.status;
+    let (page, first, now) =
+        tokio::join!(eventually("an answer", PATIENCE, answered), start("-1"), start("now"));
+    let page = page.unwrap();
+    assert!(up_to_date(&page.messages()).is_none(), "it is up to date without the change");
+    assert_eq!([first, now], [503; 2]);
+
+    proxy.set(Link::default());
+    proxy.reset();
+    assert_eq!(ids(&sync_from(&world, &page).await), [1]);
+}
+
+/// The messages of the response that takes [`IDLE`] from a page to `up-to-date`.
+async fn sync_from(world: &World, page: &Page) -> Vec<serde_json::Value> {
+    let resume = format!("{IDLE}&{}", page.place());
+    let synced = async || {
+        let page = Some(world.shape(&resume).await).filter(|it| it.status == 200).context("refused")?;
+        Some(page.messages()).filter(|it| up_to_date(it).is_some()).context("it is not up to date")
+    };
+    eventually("a sync", PATIENCE, synced).await.unwrap()
+}
+
+#[tokio::test]
+#[should_panic(expected = "a late change ends with up-to-date")]
+async fn known_issue_a_late_change_does_not_end_with_up_to_date() {
+    let (world, proxy) = behind_proxy().await;
+    let busy = "table=docs&where=id=2";
+    let page = world.shape(&format!("{busy}&offset=-1")).await;
+    let idle = world.shape(&format!("{IDLE}&offset=-1")).await;
+    fall_behind(&world, &proxy, idle).await;
+    let page = world.poll(busy, &page).await;
+    assert!(
+        page.status != 200 || up_to_date(&page.messages()).is_none(),
+        "a late change ends with up-to-date"
+    );
 }
 
 #[tokio::test]
