@@ -22,12 +22,20 @@ Such a query makes one more lookup in memory for each page of a first sync, and 
 
 `an_uncorrelated_subquery_with_a_second_row_fails_even_if_no_row_equals_either` in `sv-engine`.
 
+## Correlated subqueries
+
+A query that was open when its index was dropped went on for good, and so did every new client that shared its subscription. It is now planned again when a table that such a subquery reads loses a unique key, and is refused if that was its own. Other open queries with such a subquery on that table reconnect once, and keep their rows.
+
+The cost is that such a query now ends even if no duplicate is ever written, as a new one always did. To replace the index, make the new one first.
+
+The test is `an_open_query_with_a_correlated_scalar_subquery_ends_when_its_key_is_no_longer_unique` in the protocol tests.
+
 ## What is left
 
-`known_issue_a_correlated_subquery_with_a_second_row_fails_even_if_neither_admits_a_row` shows the correlated case. It needs a unique index to be dropped and a duplicate written. Two fixes were weighed, and neither was built:
+The drop reaches the log with the statistics, up to a minute later. Until then, a duplicate under a key that admits no row goes unnoticed: `known_issue_a_correlated_subquery_with_a_second_row_fails_even_if_neither_admits_a_row`. Two cures for that minute were weighed, and neither was built:
 
 - To fail on any duplicate in the subquery's table takes a view of all of it, [which is refused where scans are](scalar-subquery-with-two-rows.md). One user's duplicate would also end every user's query.
-- To end the query when its index goes would come too late, since `DROP INDEX CONCURRENTLY` allows duplicates before any trigger fires.
+- The check of the catalog could put the table in doubt before the first duplicate. But it does not know which queries there are, so every client of a table would refetch whenever a unique index was dropped.
 
 ## Second reading
 

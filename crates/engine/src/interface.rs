@@ -242,8 +242,8 @@ pub enum Ending {
     ViewsOutgrewMemory,
     /// Its clients keep their rows, and come back for a handle that names the new incarnation.
     NewIncarnation,
-    /// A migration may have changed what an unqualified name means, or the database has left UTC. That concerns only some
-    /// of the queries that share a plan, so each is planned again.
+    /// A migration may have changed what an unqualified name means, a unique key has gone, or the database has left UTC. That
+    /// concerns only some of the queries that share a plan, so each is planned again.
     NameMayHaveChanged,
     /// An enum that the plan orders has gained a label. Its clients keep their rows, and go on with a plan that knows it.
     LabelAdded,

@@ -104,7 +104,10 @@ pub fn plan_ending(plan: &Plan, before: &Catalog, after: &Catalog, applied: Posi
     let former = before.lineage.current();
     if former != after.lineage.current() && !after.lineage.includes(former, applied) {
         Some(Ending::NewIncarnation)
-    } else if plan.may_lose_a_name(before, after) || before.zone.is_none() && after.zone.is_some() {
+    } else if plan.may_lose_a_name(before, after)
+        || plan.may_lose_a_key(before, after)
+        || before.zone.is_none() && after.zone.is_some()
+    {
         Some(Ending::NameMayHaveChanged)
     } else if !plan.holds_but_for_labels(after) {
         Some(Ending::SchemaChanged)

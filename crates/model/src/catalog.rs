@@ -114,6 +114,11 @@ impl Table {
         self.columns.binary_search_by_key(&slot, |column| column.slot).ok().map(|place| &self.columns[place])
     }
 
+    /// Those besides the primary key, as of the last statistics.
+    pub fn unique_keys(&self) -> impl Iterator<Item = &Vec<Slot>> {
+        self.columns.iter().flat_map(|column| &column.hints.unique_keys)
+    }
+
     pub fn column_named(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
     }

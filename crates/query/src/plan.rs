@@ -158,6 +158,22 @@ impl Plan {
         self.with_relations().any(|plan| plan.dependencies.may_lose_a_name(&plan.tables[1..], before, after))
     }
 
+    /// Whether a unique key has gone on which a subquery may rely, if a second row of that subquery can go unnoticed. Only an
+    /// uncorrelated one outside a relation is checked by itself, and not just for the rows that it admits.
+    pub fn may_lose_a_key(&self, before: &Catalog, after: &Catalog) -> bool {
+        let has_lost_key = |select: &Select| {
+            let tables = before.tables.get(&select.table).zip(after.tables.get(&select.table));
+            tables
+                .is_some_and(|(old, new)| old.unique_keys().any(|key| new.unique_keys().all(|it| it != key)))
+        };
+        self.with_relations().any(|plan| {
+            let is_partly_checked = |select: &&Select| {
+                select.needs_two_rows && !(select.output.0.is_empty() && std::ptr::eq(plan, self))
+            };
+            plan.selects.iter().filter(is_partly_checked).any(has_lost_key)
+        })
+    }
+
     /// The positions at which statistics that may have chosen the access paths were revised, in no order.
     pub fn revisions<'a>(&'a self, catalog: &'a Catalog) -> impl Iterator<Item = Position> {
         self.with_relations().flat_map(|plan| plan.dependencies.revisions(catalog))

@@ -276,9 +276,8 @@ fn common_form(a: &Column, b: &Column) -> Option<KeyForm> {
 }
 
 fn is_unique(table: &Table, by: &KeySpec) -> bool {
-    let others = table.columns.iter().flat_map(|column| &column.hints.unique_keys);
     let is_linked = |slot: &Slot| by.0.iter().any(|(own, _)| own == slot);
-    [&table.primary_key].into_iter().chain(others).any(|slots| slots.iter().all(is_linked))
+    [&table.primary_key].into_iter().chain(table.unique_keys()).any(|slots| slots.iter().all(is_linked))
 }
 
 /// A subquery that the outer query has too keeps its access paths, since their views are in memory already.

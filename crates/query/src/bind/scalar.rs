@@ -165,11 +165,7 @@ fn has_at_most_one_row(subquery: &Subquery, trusted: UniqueKeys) -> bool {
         .map(|(slot, _)| *slot)
         .chain(terms.iter().flat_map(|term| given_by(term, trusted)))
         .collect();
-    let unique_keys = table
-        .columns
-        .iter()
-        .flat_map(|column| &column.hints.unique_keys)
-        .filter(|_| trusted == UniqueKeys::All);
+    let unique_keys = table.unique_keys().filter(|_| trusted == UniqueKeys::All);
     unique_keys.chain([&table.primary_key]).any(|key| key.iter().all(|slot| given.contains(slot)))
 }
 

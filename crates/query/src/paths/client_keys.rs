@@ -110,8 +110,7 @@ impl AccessPathChooser<'_> {
 
     /// A lookup by all the columns of a unique key, of which the client chose at least one, and its number of keys.
     fn unique(&self, lookups: &[(Access, Lookup)]) -> Option<(Access, usize)> {
-        let others = self.table.columns.iter().flat_map(|column| &column.hints.unique_keys);
-        [&self.table.primary_key].into_iter().chain(others).find_map(|slots| {
+        [&self.table.primary_key].into_iter().chain(self.table.unique_keys()).find_map(|slots| {
             let shortest =
                 |slot: &Slot| lookups.iter().filter(|it| it.1.slot == *slot).min_by_key(|it| it.1.keys.len());
             let mut parts = slots.iter().map(shortest).collect::<Option<Vec<_>>>()?;

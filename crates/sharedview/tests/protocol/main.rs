@@ -31,6 +31,7 @@ mod shape_tools;
 mod snapshots;
 mod streams;
 mod subsets;
+mod unique_keys;
 mod unusual_values;
 mod witnesses;
 
