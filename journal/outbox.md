@@ -45,7 +45,7 @@ Each write costs two more listings of the store, and a long queue is slower. The
 | Making them one by one, each awaited | 21 s | 58 s |
 | Then reloading, and delivering them | 0.5 s, 39 s | 2.2 s, 115 s |
 
-An earlier build does not see writes of format 2, and leaves them in the store.
+An earlier build leaves writes of format 2 in the store, and [waits for them](bugs/old-tab-overtakes-a-new-tabs-write.md).
 
 ## Second reading
 

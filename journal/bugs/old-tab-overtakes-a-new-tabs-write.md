@@ -12,12 +12,18 @@ The earlier build cannot see records of format 2, and sends its own writes at on
 
 ## Fix
 
-A copy in format 1 would be sent with no regard to its cancellation, its checksum or most of its claims. But that build holds a write of another organization, and all later ones, until the writer's row shows it. So each saved write is announced on that build's channel, for an organization that no token has. The copy is not saved, or it would block all writes after a rollback.
+A copy in format 1 would be sent with no regard to its cancellation, its checksum or most of its claims. But that build holds a write of another organization, and all later ones, until the writer's row shows it. So each saved write is announced on that build's channel, for an organization that no token has.
+
+A tab of that build that started later, as after a rollback, had heard nothing and still went first. So the copy is now saved too, where that build reads as it starts, and is removed with its write. One that a crash has left goes when the store is next listed.
 
 ## Cost and limits
 
-If the new tab closes first, the earlier tab's writes wait until it is reloaded, and its `writes.error` says so. A tab of the earlier build that starts after the write was made, as after a rollback, has not heard of it and can still overtake it.
+If the new tab closes first, the earlier tab's writes wait until it is reloaded, and its `writes.error` says so. After a rollback, a user who has pending writes of the new build can send no more until that build returns, or the app cancels those writes, which `writes.pending` lists.
+
+Each record of writes costs one more transaction of the store to save, and one more to remove. If the store refuses the copy, or the earlier build erases it at a sign-out, that build does not wait.
 
 ## Test
 
-In `clients/typescript/test/outbox.test.ts`: "a tab of the build of format 1 is told to wait for each write of format 2". We also ran the real client of `e2cbe868` as a tab of the model, with and without `user`, and with the new tab closed or open. The order was always 1, 2, 3, 4.
+In `clients/typescript/test/outbox.test.ts`: "a tab of the build of format 1 is told to wait for each write of format 2", and the test after it. We also ran the real client of `e2cbe868` as a tab of the model, with and without `user`, and with the new tab closed or open. The order was always 1, 2, 3, 4. With that client starting later, it was 4, 1, 2, 3 before the copy was saved, and 1, 2, 3, 4 afterwards.
+
+The new calls of the store changed what each seed of `writes.test.ts` does. In seed 43, its judge then rejected a right guess: it expected none while the guess's shape had no rows, although the client has since learnt to remember that shape's table. It now takes all the guesses or none in that state.

@@ -26,7 +26,7 @@ In `clients/typescript/test/outbox.test.ts`: "a write that was made lapsed is no
 
 A page says that its `user` is 7, its first call of `token` at once gives Ben's, and the device remembers nothing. If 7 is Ada, the write is misfiled. If 7 is Ben, this is every user's first visit, and the write must be delivered. The client gets the same calls, answers and records in both cases, so it must do the same in both. Only the API knows who 7 is, and it checks that if the app gives an `author`. "A stale `user` is believed on a device that remembers nothing" is expected to fail.
 
-Two more ways were considered. Sending `user` for the API to compare, or holding writes unless `user` has the token's `sub` in it, refuses every write of an app whose `user` is an address or its own id, which the manual allows. Waiting for the rows of `writers` shows nothing either: they are the token's user's, in both cases.
+Two more ways were considered. Sending `user` for the API to compare, or holding writes unless `user` has the token's `sub` in it, refuses every write of an app whose `user` is an address or its own id, which the manual allows. We built the second, and `outbox.test.ts` failed for a user whose writes must be delivered. Waiting for the rows of `writers` shows nothing either: they are the token's user's, in both cases.
 
 ## With `author`, the write was never delivered
 

@@ -803,6 +803,32 @@ story("a tab of the build of format 1 is told to wait for each write of format 2
   tab.crash()
 })
 
+story(
+  "a build of format 1 that starts later finds a copy of each pending write, and of no other",
+  async (api, world) => {
+    const { byOwner } = api.browser.records
+    // It reads all the records of format 1 that have its prefix.
+    const found = () =>
+      [...byOwner]
+        .filter(([owner, it]) => owner.startsWith(`writes ${ENGINE} [null,"ada"] `) && it.get("head")!.startsWith("{"))
+        .flatMap(([, record]) => JSON.parse(record.get("head")!).writes as { number: number; tenant: string }[])
+        .map(({ number, tenant }) => [number, /^[^/].*reload/.test(tenant)].join())
+    ;(await writeOffline(api, await writeOffline(api, api.open(ADA)))).crash()
+    assert.deepEqual(found(), ["1,true", "2,true"])
+    const copies = structuredClone([...byOwner].filter(([owner]) => owner.endsWith(" copy")))
+    const page = api.open(ADA)
+    await goOnline(api, [1, 2])
+    assert.deepEqual(found(), [])
+    // As if a tab had crashed between the removals of a record and of its copy.
+    for (const [owner, record] of copies) byOwner.set(owner, record)
+    await writeOffline(api, page)
+    assert.deepEqual([found(), page.pending], [["1,true"], [3]])
+    page.erase()
+    await world.run()
+    assert.deepEqual(found(), [])
+  },
+)
+
 // What is still open
 
 const openStory = (name: string, reason: RegExp, tell: Parameters<typeof story>[1]) =>

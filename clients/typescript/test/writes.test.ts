@@ -16,7 +16,7 @@ const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS 
 const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 43, 103, 331, 697]
 const offline = () => Promise.reject(new TypeError("fetch failed"))
 const savedWrites = ({ browser }: App) =>
-  [...browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor)$/.test(it))
+  [...browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor|copy)$/.test(it))
 
 async function inApp(seed: number, script: string, use: (app: App, world: World) => Promise<void>): Promise<number> {
   const world = new World(seed)

@@ -15,7 +15,7 @@ import { Refusal } from "./api.js"
 import { pack, unpack } from "./args.js"
 import type { Author } from "./author.js"
 import { Draft, type Legacy } from "./draft.js"
-import { tellEarlierTabs } from "./earlier-tabs.js"
+import { prefixOf, tellEarlierTabs } from "./earlier-tabs.js"
 import { Floor } from "./floor.js"
 import { Outbox } from "./outbox.js"
 import { Placing } from "./placing.js"
@@ -70,6 +70,7 @@ export class PendingWrites implements Writes, Overlay {
   #refresh?: { answers: number }
   readonly #promised = new Map<Entry, Promised>()
   readonly #unpacked = new WeakMap<Entry, PendingWrite>()
+  readonly #earlierPrefixes = new WeakMap<Entry, string>()
   readonly #reported = new WeakSet<object>()
   readonly #listeners = new Set<(snapshot: WritesSnapshot) => void>()
   readonly #refusalListeners = new Set<(refusal: Refusal) => void>()
@@ -105,6 +106,7 @@ export class PendingWrites implements Writes, Overlay {
       arrive: (take) => this.#change(take),
       isOfConcern: (owner) => !this.#present.isNobody && mayBelongTo(owner, this.#present.viewer),
       isPresentUsers: (entry) => this.#owns(entry),
+      earlierPrefixOf: (entry) => this.#earlierPrefixes.get(entry),
       rowsSaved: () => client.saved(),
       report,
     })
@@ -355,13 +357,15 @@ export class PendingWrites implements Writes, Overlay {
     this.#drop("nobody was signed in when it was made", () => present.isNobody)
     this.#drop("the token names another user than `user` does", () => present.isTorn)
     const [{ url, store }, { identity }] = [this.parts.options, present]
-    const tabs = store && !("load" in store) && store.device.tabs
+    const [device, prefix] = [store && !("load" in store) ? store.device : undefined, prefixOf(url, identity!)]
+    const tabs = device?.tabs
     for (const { content, saved, confirmed, shown } of this.#early.splice(0)) {
       // The token may have changed in another tab, while this one still showed the former organization.
       const author = typeof shown === "object" && present.differences(shown).length > 0 ? shown : present.author
       const added = this.#outbox.add({ ...content, author })
       saved.settle(added.saved)
-      if (tabs) added.saved.then(() => tellEarlierTabs(tabs.name, url, identity!, added.entry)).catch(() => {})
+      if (device) this.#earlierPrefixes.set(added.entry, prefix)
+      if (tabs) added.saved.then(() => tellEarlierTabs(tabs.name, prefix, added.entry)).catch(() => {})
       this.#promised.set(added.entry, confirmed)
       this.#recent.add(added.entry)
     }

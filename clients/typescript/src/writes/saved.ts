@@ -79,7 +79,7 @@ export const ownerOfFloor = (url: string, identity: string): string => `${WRITES
 export const ownerOfAuthor = (user: string): string => `${WRITES}user ${user} author`
 
 /** Whether the owner has writes or cancellations. */
-export const isQueued = (owner: string): boolean => owner.startsWith(WRITES) && !/ (floor|author)$/.test(owner)
+export const isQueued = (owner: string): boolean => owner.startsWith(WRITES) && !/ (floor|author|copy)$/.test(owner)
 
 export const encode = (saved: Saved): string => sealed(JSON.stringify({ ...saved, format: FORMAT }))
 

@@ -2,7 +2,8 @@
 // any tab has done since the last list. Each record is read by itself, so one that is lost takes no other with it.
 
 import { HEAD, type Records, Timeout, WRITES } from "../device/records.js"
-import { decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
+import { copyOf, ownerOfCopy, pairOf } from "./earlier-tabs.js"
+import { decode, type Entry, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
 
 /** Each call has a time limit, which includes its wait behind the others. */
 const CALLS_AT_ONCE = 16
@@ -14,6 +15,8 @@ const CORRUPT = /malformed|not a database|SQLITE_(CORRUPT|NOTADB)|NotReadableErr
 export interface StoredEvents {
   /** Whether a record may be the present user's. Trouble with any other is left for its user to hear of. */
   isOfConcern(owner: string): boolean
+  /** Where a build of format 1 would look for a write that this client has made, if it can use the store. */
+  earlierPrefixOf(entry: Entry): string | undefined
   report(error: unknown): void
 }
 
@@ -27,6 +30,8 @@ export class Stored {
   /** Why the store cannot be listed, if that is for good. No later client would find a write in it. */
   #damage?: Error
   readonly #failing = new Map<string, { count: number; since: number }>()
+  /** The owners of the copies for a build of format 1, by their pair. */
+  #copies = new Map<string | undefined, string>()
 
   constructor(
     private readonly records: Records,
@@ -36,7 +41,14 @@ export class Stored {
   /** Forgets the records that have gone, and returns the owners that must be read. */
   async list(): Promise<string[]> {
     this.isWhole = false
-    const owners = new Set((await this.#owners()).filter(isQueued))
+    const all = await this.#owners()
+    const owners = new Set(all.filter(isQueued))
+    const pairs = new Set(Array.from(owners, pairOf))
+    this.#copies = new Map(
+      all.filter((it) => it.startsWith(WRITES) && it.endsWith(" copy")).map((it) => [pairOf(it), it]),
+    )
+    // A copy is saved after its record, so these have outlasted theirs.
+    for (const pair of this.#copies.keys()) if (!pairs.has(pair)) void this.#removeCopy(pair)
     for (const owner of this.known.keys()) if (!owners.has(owner)) this.known.delete(owner)
     for (const owner of owners) this.time = Math.max(this.time, timeIn(owner))
     // A tab that still runs an earlier build adds to its record of format 1.
@@ -56,6 +68,13 @@ export class Stored {
     const text = encode(saved)
     await this.records.write(owner, new Map([[HEAD, text]]))
     this.known.set(owner, { ...saved, text })
+    const last = saved.writes!.at(-1)!
+    const prefix = !saved.areCancelled && this.events.earlierPrefixOf(last)
+    if (!prefix) return
+    const copy = ownerOfCopy(prefix, last)
+    this.#copies.set(pairOf(owner), copy)
+    // The write is saved, even if there is no room for this.
+    await this.records.write(copy, new Map([[HEAD, copyOf(saved.writes!)]])).catch(() => {})
   }
 
   /** A record that has changed since it was read stays. */
@@ -63,6 +82,7 @@ export class Stored {
     return forEach(owners, async (owner) => {
       await this.records.write(owner, new Map([[HEAD, null]]), this.known.get(owner)!.text)
       this.known.delete(owner)
+      await this.#removeCopy(pairOf(owner))
     })
   }
 
@@ -84,6 +104,13 @@ export class Stored {
     // A damaged text may not come back as the store has it, and would then never match.
     const head = Object.keys(former).length > 0 ? text : undefined
     if (!(await this.records.write(owner, record, head))) await this.note(owner, revise)
+  }
+
+  /** If it fails, the next list tries again. */
+  async #removeCopy(pair: string | undefined) {
+    const owner = this.#copies.get(pair)
+    this.#copies.delete(pair)
+    if (owner) await this.records.write(owner, new Map()).catch(() => {})
   }
 
   async #owners(): Promise<string[]> {

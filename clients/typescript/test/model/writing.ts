@@ -1,7 +1,7 @@
 // An app's API on the model's database, tabs that write through it, and a judge of what they show.
 
 import assert from "node:assert/strict"
-import type { ClientOptions, Query } from "../../src/index.js"
+import type { ClientOptions, Query, Row } from "../../src/index.js"
 import type { SentWrite, Tables, Writes } from "../../src/writes.js"
 import type { Browser, Tab } from "./browser.js"
 import type { ModelRow } from "./database.js"
@@ -129,8 +129,10 @@ export class Writer {
     const [{ world }, { client, user }, { pending }] = [this.app.browser, this.tab, this]
     const position = Number(client.position)
     const isDecided = (mark: number) => this.app.decided.some((it) => it.mark === mark && it.position <= position)
-    // A guess finds the table by its shape, so it changes nothing while that has no rows.
-    const isGuessed = this.queries.mine!.rows.length > 0
+    // A guess finds the table by its shape, so while that has no rows, only if an earlier guess has found it.
+    const isMarked = ({ note }: Row) => pending.some(({ mark }) => `${note}`.endsWith(` ${mark}`))
+    const isGuessed =
+      this.queries.mine!.rows.length > 0 || Object.values(this.queries).some(({ rows }) => rows.some(isMarked))
     for (const [name, { status, rows }] of Object.entries(this.queries)) {
       if (status !== "live" && status !== "behind") continue
       for (const { mark } of pending) {
