@@ -20,11 +20,11 @@ Pings would not have reached a channel by POST. Counting equal shapes once would
 
 A node keeps each name while its channel lasts. Whoever knows a name can make that client resume.
 
-A reloaded page, a tab that takes over and a client of `e2cbe868` do not have the name, so their former channel counts until the proxy closes it. So does one whose proxy has stopped reading, until the node's write fails.
+A reloaded page, a tab that takes over and a client of `e2cbe868` do not have the name, so their former channel counts until the proxy closes it. So does one whose proxy has stopped reading, until the node's write fails. To keep the name on the device was weighed, and not built: two live tabs that had one name would end each other's channels in turn.
 
 ## Tests
 
-`crates/sharedview/tests/protocol/attacks/channels.rs`: `a_clients_next_channel_frees_the_requests_of_its_former_one`. `clients/typescript/test/network.test.ts`: "all of a client's links have one name, which no other client has".
+`crates/sharedview/tests/protocol/attacks/channels.rs`: `a_clients_next_channel_frees_the_requests_of_its_former_one`. `clients/typescript/test/network.test.ts`: "all of a client's links have one name, which no other client has". In `tabs.test.ts`, "a reloaded page has the node end its former channel" is expected to fail.
 
 ## Second reading
 

@@ -1,6 +1,6 @@
 # An effect that joins hears rows that Postgres never had
 
-Found by a second model's reading of [the fix to effects](slow-refetch-ends-effects.md). It is open.
+Found by a second model's reading of [the fix to effects](slow-refetch-ends-effects.md).
 
 ## How it shows
 
@@ -12,12 +12,18 @@ When both sides of a join change in one run, the join adds and removes rows that
 
 An effect is also no live query, so nothing keeps it back while partners load.
 
-## What was tried
+## Fix
 
-The object that runs an effect is not exported, and we found no way to it from a collection. Changing the collections one by one would show half of every transaction.
+The object that runs an effect is not exported, but its graph can be reached: an effect compiles one, and at once subscribes to each source. If it has several sources and one is ours, the adapter puts a gate before the graph's output. That adds up the changes, and passes on only how the result differs from what the effect last heard. It waits while partners or first rows load. While a source is `loading` or has failed, the result is empty, since the other rows would lack their partners.
 
-An effect that reads the live query of the join hears just whole commits, and the manual now says to do that.
+## What failed on the way
+
+Changing the collections one by one would show half of every transaction. A subscription's own status does not show that its first rows are on their way, so a full join on demand still heard a board before its card.
+
+## Cost
+
+The adapter wraps three more of TanStack DB's methods, and refuses a version that lacks them. An effect that joins keeps a copy of its result. An effect that is made during the start of a live query's sync is not recognized, and is as it was.
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`, "an effect that joins hears whole commits" is expected to fail, and "an effect on the live query of a join hears whole commits" passes.
+In `clients/typescript/test/live/collections.ts`, with both versions: "an effect that joins hears whole commits", "an effect with a … follows commits, refetches and users" and "an effect that joins can skip its first rows".

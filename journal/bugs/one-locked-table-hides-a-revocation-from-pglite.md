@@ -16,6 +16,8 @@ With a patience of 2 s the revoked rows went. But SQL then took the emptied tabl
 
 We also tried to have SQL refuse that one table, so that the others could go on. Giving it a child that is a foreign table with no handler does so in PGlite 0.6.4, through views too. But PGlite's live queries on it then end in unhandled rejections, and `TRUNCATE` and `DROP TABLE` fail. Any refetch of over 10 s would do that, as a large table's does, and so would going offline during one. The core would also have to tell a store why a query has left, for which its bundle has no room. We judged that worse than rows which stay as long as they would offline.
 
+That leaves no other way. One commit may both empty table A and revoke a row of B. Until A's new rows come, a read of A gives its old rows, gives none, fails or waits. With B's row gone, the first two are states that Postgres never had. The third is the one above, and PGlite has one connection, so the fourth would stop every statement.
+
 ## Test
 
 In `clients/typescript/test/live/collections.test.ts`: "PGlite loses revoked rows while another table is being refetched", which is expected to fail.

@@ -12,12 +12,16 @@ A proxy sends a user whose session has ended to its sign-in page. When somebody 
 
 ## Fix
 
-A 200 that came by a redirect and is not a shape's counts as a 401.
+A 200 that came by a redirect and is not a shape's counts as a 401. A browser reports a redirect to another origin as a failure of the network, so a proxy's request that fails is made once more without following redirects, which shows one.
+
+The query loses its rows, and from then on [may only resume](maintenance-page-ends-a-proxied-query-for-good.md). The engine refuses that for another user's query, which ends it until `refresh()`.
 
 ## Cost and limits
 
-A browser reports a redirect to a page of another origin as a failure of the network, so that one is still tried again. Refusing all redirects would break a proxy that only corrects its address.
+While a proxy cannot be reached, each attempt makes two requests. A first sync ends with a 401 if its proxy redirects to an address that is down. A redirect that itself lacks the headers for another origin still looks like a failure of the network, as such a 401 does.
+
+Refusing all redirects would break a proxy that only corrects its address.
 
 ## Test
 
-In `clients/typescript/test/network.test.ts`: "a proxy's redirect to its sign-in page is a denial, and the query does not ask again".
+In `clients/typescript/test/network.test.ts`: "a query whose proxy has answered with … does not get the next user's rows". The redirect to another origin was also tried in Chromium, before and after the fix.

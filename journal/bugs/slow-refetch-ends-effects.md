@@ -18,11 +18,11 @@ A collection first got a `patience` of its own, of at least 10 s by default. It 
 
 A locked table can hide a revocation for 10 s. After that, an effect hears the collection's rows leave and return.
 
-A refusal still ends effects, and a sign-out is one. An effect hears its rows leave first, and TanStack DB calls its `onSourceError`. We found no way to tell an effect's listener from the app's own, and calling a refusal `loading` would leave `preload` waiting for ever.
+A refusal ended effects too, and a sign-out is one. Calling it `loading` would leave `preload` waiting for ever. Now that the adapter [knows an effect's listeners](effect-that-joins-misses-exits.md), it keeps the failure from those alone: the effect hears its rows leave, and later return, and its `onSourceError` is not called. A closed client still ends it. So does a refusal, other than a 401, of a collection that has never been served, which is more likely the app's mistake.
 
 ## Test
 
-In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effect…" and "an effect follows the user". "An effect goes on after a sign-out" is expected to fail.
+In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effect…", "an effect follows the user", "an effect goes on after a sign-out" and "an effect is told if its collection has never been served".
 
 ## Second reading
 

@@ -147,6 +147,11 @@ interface QueryRecord {
   /** How often in a row it has been refused. Its status is `error` meanwhile, although a life may be trying again. */
   refusals?: number
   wasUnauthorized?: boolean
+  /**
+   * Its proxy has given it a sign-in page or a maintenance page. It may only resume, for which the engine checks that it is
+   * the same query. A first sync might bring the rows of the next user who has the cookie.
+   */
+  wasDiverted?: boolean
   /** How many values of each `min` and `max` to ask for, if the usual number has run out. */
   spare?: number
   /** The network keeps it here during a refetch, since it outlasts the rows that were shown and any lives that fail. */
@@ -157,7 +162,7 @@ interface QueryRecord {
 const MAX_RESUMES = 3
 /** The same for a member that waits for a ticket. It outlasts a restart of the app's proxy. */
 const MAX_TICKET_RESUMES = 20
-const UNTROUBLED = { failures: 0, refusals: 0, error: undefined, wasUnauthorized: false }
+const UNTROUBLED = { failures: 0, refusals: 0, error: undefined, wasUnauthorized: false, wasDiverted: false }
 const UNKNOWN_ORDER = "."
 const NO_SORT_KEYS = 'this collation has no exact sort keys: add COLLATE "C" or sharedview.unicode'
 
@@ -214,6 +219,7 @@ export class Core {
 
   #handle(event: Event): void {
     const life = "id" in event ? this.#lives.get(event.id) : undefined
+    if (life && "headers" in event) life.query.wasDiverted ||= isProxied(life.query.key) && "location" in event.headers
     if (event.type === "restore") this.#restore(event.saved, event.isDisowned)
     else if (event.type === "follow") this.#follow(event.isNewUser)
     else if (event.type === "copy") this.#copy(event)
@@ -364,11 +370,13 @@ export class Core {
 
   /** A refusal `mayPass` if a deploy could end it, of which nothing tells the client. The query then keeps asking, seldom. */
   #fail(query: QueryRecord, error: QueryError, mayPass?: boolean) {
+    const { life } = query
     this.#end(query)
     if (error.message !== query.error?.message) query.error = error
     query.refusals = (query.refusals ?? 0) + 1
     this.#withdrawn.add(query.key)
-    if (mayPass) this.#begin(query)
+    if (mayPass && !query.wasDiverted) this.#begin(query)
+    else if (mayPass && life?.parts[0]) this.#rejoin(life)
     else query.comparison = undefined
   }
 
@@ -458,15 +466,17 @@ export class Core {
     this.#resumes = 0
   }
 
-  /** A member leaves the channel, and catches up from the cursor by itself, with a copy of its rows. */
-  #rejoin({ query, handle, relations, groups, parts, isWhole }: Life) {
+  /** A query leaves the channel, and catches up by itself, with a copy of its rows. A member does so from the cursor. */
+  #rejoin(life: Life) {
+    const { query, handle, relations, groups, parts, isWhole } = life
     for (const [number, key] of isWhole ? [] : this.#resultKeys(query.key).entries()) {
       const { edits } = copyOf(this.state.results.get(key)!, this.state.rows)
       for (const [row, edit] of parts[number]!.edits) addEdit(edits, row, edit)
       parts[number]!.edits = edits
     }
     const { cursor, cursor_check } = this.#cursor
-    this.#begin(query, { handle, offset: `${cursor}_${cursor_check ?? 0}`, relations, groups, parts, isResuming: true })
+    const offset = isAtCursor(life) ? `${cursor}_${cursor_check ?? 0}` : life.offset
+    this.#begin(query, { handle, offset, relations, groups, parts, isResuming: true })
   }
 
   #takeRefusal(life: Life, { type, status, headers, body }: Refusal & { type: string }) {
@@ -477,6 +487,7 @@ export class Core {
     if (isEnded) life.stage = wasMember ? OUT : FETCHING
     // A node takes an offset that is far beyond the end of the log for a mistake, but ours came from a node.
     if (status === 409 || ((isEnded || life.offset !== "-1") && refusesOffset(status, body))) {
+      if (query.wasDiverted) return this.#fail(query, new QueryError("the proxy may have another user", 401))
       if (headers["sharedview-refetch-reason"] === "other_query") this.#doubtUser(query)
       this.#refetch(query, headers["electric-handle"])
     } else if (!isTransient(status) && (status !== 401 || (!isEnded && query.wasUnauthorized))) {

@@ -9,6 +9,9 @@ const PER_TOKEN = /^(exp|iat|nbf|(origin_)?jti|nonce|(at|c|s)_hash|aio|rh|uti|fv
 /** They change these when the same user signs in again. */
 const PER_SESSION = /^(auth_time|sid|session_(id|state))$/
 
+/** Whether a shape may filter by the claim. */
+export const outlastsRenewal = (claim: string): boolean => !PER_TOKEN.test(claim)
+
 export const isVolatile = (claim: string): boolean => PER_TOKEN.test(claim) || PER_SESSION.test(claim)
 
 export function claimsOf(token: Text): { sub?: unknown; iss?: unknown; exp?: number } | undefined {

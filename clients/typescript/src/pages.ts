@@ -37,7 +37,9 @@ export async function ask(fetch: Fetch, life: Asker, url: string, init: RequestI
     if (!request.signal.aborted) timer = setTimeout(abort, patience)
   }
   const read = async () => {
-    const response = await fetch(url, { ...init, signal: request.signal })
+    const get = (redirect?: RequestRedirect) => fetch(url, { ...init, redirect, signal: request.signal })
+    // A browser reports a redirect to a page of another origin as a failure of the network, unless it does not follow it.
+    const response = await get().catch((error) => (isProxied(query) ? get("manual") : Promise.reject(error)))
     let text = ""
     await readText(response, (more) => {
       text += more
@@ -64,7 +66,7 @@ export async function ask(fetch: Fetch, life: Asker, url: string, init: RequestI
 }
 
 function interpret(id: number, query: QueryKey, { status, headers, redirected }: Response, text: string): Answer {
-  if (status !== 200) {
+  if (status && status !== 200) {
     const retryAfter = Math.min(Number(headers.get("retry-after")) || 0, 60) * 1000
     return { ...refusal(id, status, lenientJson(text), Object.fromEntries(headers)), retryAfter }
   }
@@ -74,8 +76,9 @@ function interpret(id: number, query: QueryKey, { status, headers, redirected }:
   const given = handle && offset && JSON.parse(text)
   // A long schema or ticket comes beside the body, if the request allows that.
   const schema = given && (given.schema ?? JSON.parse(header!))
-  // A proxy may deny its user by a redirect to its sign-in page.
-  if (!schema) return refusal(id, redirected ? 401 : 400, `the response is not a shape's. ${hint}`)
+  // It may be a sign-in page or a maintenance page. A redirect that was not followed has no status.
+  const diverted = { location: "", "retry-after": "" }
+  if (!schema) return refusal(id, redirected || !status ? 401 : 400, `the response is not a shape's. ${hint}`, diverted)
   const { body = given, ticket = headers.get("sharedview-ticket") } = given
   if (isProxied(query) && !ticket) {
     return refusal(id, 400, `no ticket came: set --ticket-lifetime, and have the proxy add ticket_for. ${hint}`)

@@ -5,6 +5,7 @@ import type { Client, NamedQuery, Narrowing, ProxiedQuery, Row, TableQuery } fro
 import type { LiveClient } from "./client.js"
 import { Copy } from "./tanstack/copy.js"
 import { Demands } from "./tanstack/demands.js"
+import { governEffects } from "./tanstack/effects.js"
 import { groupOf } from "./tanstack/group.js"
 import type { Key } from "./tanstack/internals.js"
 import { adopt, governLiveQueries } from "./tanstack/live-queries.js"
@@ -42,6 +43,7 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
     )
   }
   governLiveQueries()
+  governEffects()
   const open = (narrowing?: Narrowing) =>
     typeof what === "string"
       ? client.query<T>(what, { params, patience, ...narrowing })
@@ -49,7 +51,7 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
   const copies = new WeakMap<object, Copy<T, TKey>>()
   const sync: SyncConfig<T, TKey>["sync"] = (target) => {
     const group = groupOf(client)
-    adopt(target.collection, { holds: group.holds, patience })
+    adopt(target.collection, { holds: group.holds, patience, mayRecover: () => copy.mayRecover })
     const demands = new Demands(client, open, isOnDemand, group.holds)
     const copy = new Copy(demands, target, options.getKey)
     copies.set(target.collection, copy)

@@ -667,21 +667,51 @@ story("a query that a migration has ended comes back with its shape", async (wor
   await world.agrees(10_000)
 })
 
-story("a proxy's redirect to its sign-in page is a denial, and the query does not ask again", async (world) => {
-  let [isSignedOut, requests] = [false, 0]
-  const signInPage = () => Object.defineProperty(new Response("<!doctype html>"), "redirected", { value: true })
-  const fetch = async (url: string, init: RequestInit) =>
-    isSignedOut && url.startsWith(PROXY) && ++requests ? signInPage() : world.engine.fetch(url, init)
+/** What a browser's `fetch` makes of a sign-in page or a maintenance page. */
+const DIVERSIONS: Record<string, (init: RequestInit) => Response> = {
+  "a page": () => new Response("<!doctype html>"),
+  "a redirect to its own origin": () =>
+    Object.defineProperty(new Response("<!doctype html>"), "redirected", { value: true }),
+  "a redirect to another origin": ({ redirect }) => {
+    if (redirect !== "manual") throw new TypeError("Failed to fetch")
+    return Object.defineProperty(Response.error(), "type", { value: "opaqueredirect" })
+  },
+}
+
+/** The proxy knows its user by a cookie. It diverts Ada's live query for a while, and then takes it for this user's. */
+async function divertUntil(world: World, next: string, redirect: (init: RequestInit) => Response) {
+  let cookie: string | undefined = "ada"
+  const fetch = async (url: string, init: RequestInit) => {
+    if (!url.startsWith(PROXY)) return world.engine.fetch(url, init)
+    if (!cookie) return redirect(init)
+    return world.engine.fetch(url, { ...init, headers: { authorization: `Bearer ${tokenOf(cookie)}` } })
+  }
   world.start({ fetch })
   const query = world.open("mine", { isProxied: true })
   await world.agrees()
-  isSignedOut = true
+  cookie = undefined
   await world.run(TICKET_LIFETIME)
-  isSignedOut = false
-  await world.run(TICKET_LIFETIME)
-  assert.deepEqual([query.status, query.rows, requests], ["error", [], 2])
-  await assert.rejects(query.ready, { status: 401 })
-})
+  assert.deepEqual([query.status, query.rows], ["error", []])
+  cookie = next
+  await world.run(120_000)
+  return query
+}
+
+for (const [kind, redirect] of Object.entries(DIVERSIONS)) {
+  story(`a query whose proxy has answered with ${kind} does not get the next user's rows`, async (world) => {
+    const query = await divertUntil(world, "ben", redirect)
+    assert.deepEqual([query.status, query.rows], ["error", []])
+    await assert.rejects(query.ready, { status: 401 })
+    const { firstSyncs } = world
+    await world.run(120_000)
+    assert.equal(world.firstSyncs, firstSyncs)
+  })
+
+  story(`a query whose proxy has answered with ${kind} comes back for the same user`, async (world) => {
+    await divertUntil(world, "ada", redirect)
+    await world.agrees()
+  })
+}
 
 story("a query whose proxy has refused a ticket comes back when it gives one", async (world) => {
   const query = world.open("mine", { isProxied: true })

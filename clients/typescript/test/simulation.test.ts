@@ -4,6 +4,7 @@ import assert from "node:assert/strict"
 import { readFile } from "node:fs/promises"
 import { test } from "node:test"
 import { gzipSync } from "node:zlib"
+import { knownIssue } from "./helpers.js"
 import { bundle, type Patch } from "./model/bundle.js"
 import { simulate } from "./model/simulate.js"
 
@@ -100,4 +101,8 @@ test("the client is under 20 KiB compressed, and imports no other package", asyn
   t.diagnostic(`${length} bytes`)
   assert(length < 20_480)
   assert.equal(manifest.dependencies, undefined)
+})
+
+knownIssue("the client is under 20,000 bytes compressed", /it is larger/, async () => {
+  assert(gzipSync(await bundle([], { minify: true })).length < 20_000, "it is larger")
 })

@@ -6,7 +6,7 @@ import { limitOf } from "../src/keys.js"
 import { Browser, scriptWith, type Tab } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
 import { NAMES, nameOf } from "./model/database.js"
-import { story } from "./model/story.js"
+import { knownStory, story } from "./model/story.js"
 import { throughGateway, tokenOf, World } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
@@ -184,6 +184,19 @@ tabStory("a tab goes on at once when the leader crashes, and downloads nothing",
   assert.equal(browser.world.firstSyncs, 3)
 })
 
+knownStory("a reloaded page has the node end its former channel", /another name/, async (world) => {
+  const browser = new Browser(world, SCRIPT)
+  for (let loads = 0; loads < 2; loads++) {
+    const tab = browser.open("ada", ["mine"])
+    await browser.agrees()
+    tab.crash()
+  }
+  await browser.end()
+  const names = world.engine.log.flatMap((it) => (typeof it !== "string" && it.type === "open" ? it.client : []))
+  assert.equal(names.length, 2)
+  assert(names[0] === names[1], "its channel has another name")
+})
+
 tabStory("a tab goes on within 2 s when the leader freezes, which follows when it wakes", async (browser, leader) => {
   leader.isFrozen = true
   await browser.agrees(1900)
@@ -273,6 +286,30 @@ for (const [when, seconds, isHidden] of [
     assert(tab.isConnected)
   })
 }
+
+tabStory("a new tab has no error if the leader's token has expired by another clock", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  const [{ engine }, { token }] = [browser.world, expiringIn(600)]
+  const authorize = engine.authorize.bind(engine)
+  engine.authorize = (path, given) => (given === token ? undefined : authorize(path, given))
+  browser.open("ada", ["mine"], { token }).judge = () => {}
+  await browser.world.run(3000)
+  const tab = browser.open("ada", ["mine"])
+  for (const query of tab.queries) query.subscribe(({ error }) => assert.equal(error, undefined))
+  await browser.agrees(8000)
+  assert(tab.isConnected)
+})
+
+tabStory("tabs whose tokens are all refused do not keep taking over", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  let [requests, seconds] = [0, 600]
+  browser.world.engine.authorize = () => void requests++
+  const refused = [1, 2].map(() => browser.open("ada", ["mine"], { token: () => expiringIn(seconds++).token }))
+  for (const tab of refused) tab.judge = () => {}
+  await browser.world.run(30_000)
+  for (const { queries } of refused) for (const { error } of queries) assert.match(`${error}`, /401/)
+  assert(requests < 30, `${requests} requests`)
+})
 
 for (const [kind, token] of Object.entries({
   "has expired": () => expiringIn(-1).token,
@@ -515,9 +552,9 @@ tabStory("tabs with one `user` share rows only within an organization", async (b
   let trace = 0
   const open = (claims: object) =>
     browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", { ...claims, trace: trace++ }) })
-  open({ org_id: 1, sid: 1, issuedAt: 1 })
+  open({ org_id: 1, jti: 1, iat: 1 })
   await browser.agrees()
-  const [same, other] = [open({ org_id: 1, sid: 2, issuedAt: 2 }), open({ org_id: 2 })]
+  const [same, other] = [open({ org_id: 1, jti: 2, iat: 2 }), open({ org_id: 2 })]
   other.client.onDelta(() => assert(other.isConnected, "it has copied another organization's rows"))
   await browser.agrees(7000)
   assert.deepEqual([same.isConnected, other.isConnected], [false, true])
@@ -528,6 +565,9 @@ for (const claims of [
   [{ role: "admin" }, { role: "guest" }],
   [{ clinics: [1, 2] }, { clinics: [1] }],
   [{ app: { locale: "en" } }, {}],
+  [{ valid_at: 1 }, { valid_at: 2 }],
+  [{ ip: "10.0.0.1" }, { ip: "10.0.0.2" }],
+  [{ sid: 1 }, { sid: 2 }],
 ]) {
   tabStory(`tabs with one \`user\` share no rows across ${JSON.stringify(claims)}`, async (browser, ...tabs) => {
     for (const tab of tabs) tab.crash()
@@ -539,6 +579,16 @@ for (const claims of [
     }
   })
 }
+
+tabStory("a tab of a new session does not wait for a leader whose token has expired", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  const open = (claims: object) => browser.open("ada", ["mine"], { user: () => "ada", token: tokenOf("ada", claims) })
+  open({ sid: 1, exp: 1 }).judge = () => {}
+  await browser.world.run(3000)
+  const tab = open({ sid: 2 })
+  await browser.world.run(1000)
+  assert.equal(tab.client.status, "live")
+})
 
 tabStory("tabs that switch organization together go on sharing", async (browser, ...tabs) => {
   for (const tab of tabs) tab.crash()

@@ -115,16 +115,18 @@ export class Follower {
     if (report.leader !== this.#leader || !this.session.admits(changes.size > 0 ? resume.user : undefined)) return
     this.session.follow()
     this.#silence = 0
-    if (!this.session.organization.admits(report.author)) return
     // What the engine does to a leader for its expired token is not this tab's to show.
     const { token } = this.session.client
-    if (hasPassed(report.expiry) && token.text && !this.#hasExpired) {
+    const isDenied = [...report.missing.values()].some((it) => it?.status === 401)
+    const hasBetterToken = token.text !== undefined && !this.#hasExpired && this.#outlasts(report, isDenied)
+    if (!this.session.organization.admits(report.author, hasBetterToken)) return
+    if (hasBetterToken) {
       if (!this.#isTakingOver) this.events.takeOver()
       this.#isTakingOver = true
       this.#last = undefined
       return
     }
-    const mayHaveBetterToken = hasPassed(report.expiry) && token.answers + token.misses === 0
+    const mayHaveBetterToken = (isDenied || hasPassed(report.expiry)) && token.answers + token.misses === 0
     const isNext = run === this.#last?.run && number === this.#last.number + 1 && !this.#hasCrossed(report)
     const isWelcome = isNext || this.#losesNothingBy(report)
     const isApplied = isNext || (isWelcome && number === 0)
@@ -180,6 +182,12 @@ export class Follower {
     if (report.isLive && !isUnwell && report.missing.size === 0) this.#hasTried = this.#wasDenied = false
     if (!isUnwell || isHidden() || (this.#hasExpired && !hasPassed(report.expiry))) return false
     return report.isHidden || !this.#hasTried || (statuses.includes(401) && !this.#wasDenied)
+  }
+
+  /** The device's clock may be behind, so the engine's denial counts too, unless this tab has had one itself. */
+  #outlasts({ expiry = Infinity }: Report, isDenied: boolean): boolean {
+    const own = claimsOf(this.session.client.token.text)?.exp ?? 0
+    return hasPassed(expiry) || (isDenied && !this.#wasDenied && own > expiry)
   }
 
   get #hasExpired(): boolean {

@@ -3,10 +3,10 @@
 
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
-import { claimsOf, hasSubject, rightsOf } from "../identity.js"
+import { claimsOf, hasSubject, outlastsRenewal, rightsOf } from "../identity.js"
 import { isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
-import { type Author, authorOf, differences, isLasting, isRestless, names } from "../writes/author.js"
+import { type Author, authorOf, differences, isRestless, names } from "../writes/author.js"
 import type { Attachment, ClientParts, DeviceStore, Publication } from "./attachment.js"
 import type { Announcement } from "./messages.js"
 import { type Records, withTimeLimits } from "./records.js"
@@ -18,6 +18,8 @@ const SETTLING_TIME = 5000
 const PROMPT_TIME = 5000
 /** How long two tabs may differ in their claims. One of them may only have yet to notice a switch. */
 const AGREEING_TIME = 4000
+
+const mayChooseRows = (path: string) => outlastsRenewal(path.slice(1))
 
 /** Whom the tokens under one identity name. */
 interface Binding {
@@ -181,7 +183,7 @@ class Keeper implements Attachment {
     const [{ ownership, token }, binding, session] = [this.client, this.#binding!, this.#session]
     if (!session) return
     const { account } = ownership
-    if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text, isLasting), user: account }
+    if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text, mayChooseRows), user: account }
     if (user && binding.user === undefined) {
       const isLate = token.misses > binding.misses || Date.now() - binding.since > PROMPT_TIME
       const named = /^user (.*)/s.exec(account ?? "")?.[1]
@@ -203,11 +205,11 @@ class Keeper implements Attachment {
   }
 
   /** A shape may filter by any claim that `user` leaves out, so a tab whose claims differ starts a group of its own. */
-  #admitLeader(leader: Author = {}): boolean {
+  #admitLeader(leader: Author = {}, hasExpired: boolean): boolean {
     const [{ token, dispatch }, { author = {}, samples }] = [this.client, this.#binding!]
     // If a token is no JWT, `user` alone says whose it is.
     const isOpaque = author.user !== undefined && !claimsOf(token.text)
-    const counts = (path: string) => !isOpaque && isLasting(path) && !(samples && isRestless(path, samples))
+    const counts = (path: string) => !isOpaque && mayChooseRows(path) && !(samples && isRestless(path, samples))
     const own = differences(leader, author, counts).map((path) => [path, author.claims![path]])
     if (own.length === 0) {
       this.#differsSince = undefined
@@ -216,7 +218,7 @@ class Keeper implements Attachment {
     // The client reports a token that fails.
     if (this.#differsSince === undefined) this.#sampleTokens(this.#binding!).catch(() => {})
     this.#differsSince ??= Date.now()
-    if (Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) dispatch({ type: "copy" })
+    if (!hasExpired && Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) dispatch({ type: "copy" })
     else {
       this.#changeUser(`${this.#identity} ${JSON.stringify(own)}`, "leave")
       if (this.#session) this.#session.user = this.#user
@@ -273,7 +275,7 @@ class Keeper implements Attachment {
     }
     const session: Session = new Session(this.client, this.device, owner, admits, {
       author: () => this.#binding?.author,
-      admits: (leader) => this.#admitLeader(leader),
+      admits: (leader, hasExpired) => this.#admitLeader(leader, hasExpired),
     })
     this.#session = session
     for (const resolve of this.#waiting.splice(0)) resolve()

@@ -28,8 +28,8 @@ export interface Device {
 /** Keeps apart the tabs of one `user` whose tokens have different claims, as for two organizations. */
 export interface Organization {
   author(): Author | undefined
-  /** Whether the tab may copy the rows of a leader with this token. If it may not for long, its session ends. */
-  admits(leader: Author | undefined): boolean
+  /** Whether the tab may copy the rows of a leader with this token. If it may not for long, or that has expired, its session ends. */
+  admits(leader: Author | undefined, hasExpired: boolean): boolean
 }
 
 export class Session {

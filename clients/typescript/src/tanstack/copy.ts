@@ -4,6 +4,7 @@ import type { Snapshot } from "../api.js"
 import type { RowKey } from "../delta.js"
 import type { Condition, Demands } from "./demands.js"
 import { type Key, keepingStatus, loadAgain, type Target } from "./internals.js"
+import { statusOf } from "./supply.js"
 
 const isSame = (a: readonly unknown[], b: readonly unknown[]) =>
   a.length === b.length && a.every((it, at) => it === b[at])
@@ -13,6 +14,7 @@ export class Copy<T extends object, TKey extends Key> {
   #copied: Snapshot<T>[] = []
   #version: unknown[] = []
   #condition: Condition = { isLoading: true }
+  #wasServed = false
   #keyError?: Error
   /** The rows that `read` has found, until they are copied. */
   #next?: { snapshots: Snapshot<T>[]; rows: Map<TKey, T> }
@@ -27,9 +29,16 @@ export class Copy<T extends object, TKey extends Key> {
     return !isSame(this.demands.version, this.#version)
   }
 
+  /** A collection that has never been served is more likely the app's mistake, of which its effects must tell. */
+  get mayRecover(): boolean {
+    const status = this.#condition.error && statusOf(this.#condition.error)
+    return status === 401 || (status !== undefined && this.#wasServed)
+  }
+
   /** Looks at its queries. If it must lose its rows, it stops being ready first, and so do its live queries. */
   read(): void {
     ;[this.#version, this.#condition] = [this.demands.version, this.demands.condition]
+    this.#wasServed ||= !this.#condition.isLoading
     const snapshots = this.#snapshotsIn(this.#condition)
     if (!isSame(snapshots, this.#copied)) this.#next = { snapshots, rows: this.#rowsOf(snapshots) }
     const { collection } = this.target
@@ -64,7 +73,7 @@ export class Copy<T extends object, TKey extends Key> {
     if (isSame(this.#snapshotsIn(this.demands.condition), this.#copied)) this.demands.answer()
   }
 
-  /** Only a refusal fails it, since that ends its effects for good. */
+  /** Only a refusal fails it, since its `preload` then rejects. */
   copyStatus(): void {
     const { isLoading, error = this.#keyError } = this.#condition
     const { collection, markError, markReady } = this.target

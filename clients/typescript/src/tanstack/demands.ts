@@ -10,6 +10,7 @@ import type { LiveClient } from "../client.js"
 import type { Column } from "../delta.js"
 import type { LiveQuery } from "../query.js"
 import { reader } from "../values.js"
+import { noteRequest } from "./effects.js"
 import type { Hold, Holds } from "./holds.js"
 import { isForJoin } from "./internals.js"
 import { type Need, needOf } from "./sql.js"
@@ -93,6 +94,7 @@ export class Demands<T> {
     // A list publishes nothing while it waits, and a guess must be shown offline too. The rows still come when they can.
     demand.isOwed = !demand.isFirst && !demand.isJoin && this.holds?.isGuessing
     if (demand.isOwed) return true
+    if (request.subscription) noteRequest(request.subscription, answered)
     if (demand.isJoin) demand.hold = this.holds?.take(request.subscription!, this.#base.patience, demand.isFirst)
     if (demand.hold?.isStarved && demand.plan && "supply" in demand.plan) {
       demand.plan.supply.widen()

@@ -21,7 +21,7 @@ export function isForJoin({ where, subscription }: LoadSubsetOptions): boolean {
 const overrides = new WeakMap<object, Record<string, number>>()
 
 /** Hides one inherited property of an object, until every caller has called the function that it was given. */
-function override(object: object, name: string, get: () => unknown): () => void {
+export function override(object: object, name: string, get: () => unknown): () => void {
   const counts = overrides.get(object) ?? {}
   overrides.set(object, counts)
   counts[name] = (counts[name] ?? 0) + 1
@@ -39,6 +39,9 @@ function override(object: object, name: string, get: () => unknown): () => void 
  */
 export const holdBack = (subscription: object): (() => void) =>
   override(subscription, "hasPendingTruncateReplacement", () => true)
+
+export const isHeldBack = (subscription: object): boolean =>
+  Boolean(overrides.get(subscription)?.hasPendingTruncateReplacement)
 
 /** Makes a collection that is ready, or has failed, load again. TanStack DB has no such step, but follows it. */
 export function loadAgain(collection: object): void {

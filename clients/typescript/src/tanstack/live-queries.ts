@@ -24,6 +24,12 @@ import {
 export interface Origin {
   readonly holds: Pick<Holds, "isGuessing" | "isLive">
   readonly patience: number
+  /** Whether it has failed by a refusal that a sign-in or a deploy may end. */
+  mayRecover(): boolean
+}
+
+interface Reader {
+  schedule(): void
 }
 
 const origins = new WeakMap<object, readonly Origin[]>()
@@ -39,14 +45,18 @@ export function adopt(collection: object, origin: Origin): void {
 /** It is called when a client's status has changed. */
 export const runStalled = (): void => scheduleAll(stalled)
 
-function scheduleAll(waiting: Set<Publisher>): void {
+function scheduleAll(waiting: Set<Reader>): void {
   for (const publisher of [...waiting]) if (waiting.delete(publisher)) publisher.schedule()
 }
 
-function originsOf(collection: Collection): readonly Origin[] {
+export function originsOf(collection: Collection): readonly Origin[] {
   const builder = builderOf(collection)
   return builder ? sourcesOf(builder).flatMap(originsOf) : (origins.get(collection) ?? [])
 }
+
+/** Returns whether a live query among the sources has yet to publish. The reader is then run again when that has. */
+export const awaitsAny = (sources: readonly Collection[], reader: Reader): boolean =>
+  sources.some((source) => publishers.get(source)?.delays(reader))
 
 /** The collections that subqueries have put in these values. */
 function childrenOf(values: readonly unknown[]): Collection[] {
@@ -74,7 +84,7 @@ class Publisher implements Supervisor {
   #isHurried = false
   #wasHeld = false
   /** Those that read it, and wait until it has published. */
-  readonly #readers = new Set<Publisher>()
+  readonly #readers = new Set<Reader>()
   /** It runs from when its present wait first kept changes back. */
   #timer?: Timer
   #isLate = false
@@ -233,19 +243,17 @@ class Publisher implements Supervisor {
     return sourcesOf(this.builder).some((source) => !source.isReady() && originsOf(source).length > 0)
   }
 
-  /** Returns whether a live query that it reads has yet to publish. It is then run again when that has. */
-  #awaitsOthers(): boolean {
-    return sourcesOf(this.builder).some((source) => {
-      const other = publishers.get(source)
-      // One whose wait has just ended may not have run yet.
-      const isBehind = other ? other.#isOurs && (other.#wasHeld || other.#isHeld) : false
-      return isBehind && other!.#readers.add(this)
-    })
+  /** Returns whether it has yet to publish. The reader is then run again when it has. */
+  delays(reader: Reader): boolean {
+    // One whose wait has just ended may not have run yet.
+    const isBehind = this.#isOurs && (this.#wasHeld || this.#isHeld)
+    if (isBehind) this.#readers.add(reader)
+    return isBehind
   }
 
   /** Whether it has only a part of some commit. */
   get #isJoining(): boolean {
-    return this.builder.hasPendingSourceRecovery() || this.#awaitsOthers()
+    return this.builder.hasPendingSourceRecovery() || awaitsAny(sourcesOf(this.builder), this)
   }
 
   get #isWaiting(): boolean {

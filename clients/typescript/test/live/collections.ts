@@ -5,7 +5,7 @@ import { before, describe, type TestContext, test } from "node:test"
 import { setImmediate } from "node:timers/promises"
 import type { ClientOptions } from "../../src/index.js"
 import { createWrites } from "../../src/writes.js"
-import { knownIssue, seeded } from "../helpers.js"
+import { seeded } from "../helpers.js"
 import { Link, tanstacks } from "./adapter-support.js"
 import { WRITERS } from "./api.js"
 import { source, token, until } from "./support.js"
@@ -548,12 +548,22 @@ export function testCollections(version: string): void {
       assert.deepEqual(await effectThrough(t, ["2"]), [4])
     })
 
-    test("an effect loses its rows before a refusal ends it", async (t) => {
+    test("an effect loses its rows at a sign-out", async (t) => {
       assert.deepEqual(await effectThrough(t, [undefined]), [])
     })
 
-    knownIssue("an effect goes on after a sign-out", /the effect has ended/, async (t) => {
+    test("an effect goes on after a sign-out", async (t) => {
       assert.deepEqual(await effectThrough(t, [undefined, "2"]), [4], "the effect has ended")
+    })
+
+    test("an effect is told if its collection has never been served", async (t) => {
+      const [missing, errors] = [app(t, "1").collection("missing"), [] as unknown[]]
+      const effect = db.createEffect({
+        query: (q) => q.from({ missing }),
+        onSourceError: (error) => errors.push(error),
+      })
+      await until("it has ended", () => effect.disposed)
+      assert.equal(errors.length, 1)
     })
 
     /** What an effect on a join hears, when one commit adds a board with its card and the next deletes both. */
@@ -583,9 +593,83 @@ export function testCollections(version: string): void {
     for (const syncMode of ["eager", "on-demand"] as const) {
       test(`an effect on the live query of a join hears whole commits, when ${syncMode}`, (t) =>
         effectOnJoin(t, syncMode, false))
-      knownIssue(`an effect that joins hears whole commits, when ${syncMode}`, /has heard.* undefined/, (t) =>
-        effectOnJoin(t, syncMode, true),
-      )
+      test(`an effect that joins hears whole commits, when ${syncMode}`, (t) => effectOnJoin(t, syncMode, true))
+
+      for (const kind of ["left join", "full join", "window", "live query"] as const) {
+        test(`an effect with a ${kind} follows commits, refetches and users, when ${syncMode}`, async (t) => {
+          t.after(removeBoards)
+          await addBoard(5000)
+          const { client, boards, cards, found, signIn } = app(t, "4", { ...INDEXED, syncMode })
+          const card = kind === "live query" ? (found((it) => db.gt(it.card.id, 0)) as unknown as typeof cards) : cards
+          const [rows, states] = [new Map<unknown, Item>(), new Set<string>()]
+          const state = () =>
+            `${Array.from(rows.values(), ({ id, board, title }) => `${board}/${id}${title ?? ""}`).sort()}`
+          const joined = new db.Query()
+            .from({ board: boards })
+            .join({ card }, ({ board, card }) => db.eq(board.id, card.board), kind === "full join" ? "full" : "left")
+            .select(({ board, card }) => ({ id: card.id, board: board.id, title: card.title }))
+          const effect = db.createEffect<Item>({
+            query: () => (kind === "window" ? joined.orderBy(({ board }) => board.id).limit(2) : joined),
+            onBatch(events) {
+              for (const { type, key, value } of events) {
+                if (rows.has(key) === (type === "enter")) states.add(`a needless ${type}`)
+                if (type === "exit") rows.delete(key)
+                else rows.set(key, value)
+              }
+              states.add(state())
+            },
+          })
+          const expected = new Set([""])
+          async function hears(text: string, change?: Promise<unknown>) {
+            await change
+            await until(
+              () => `"${state()}" is "${text}"`,
+              () => state() === text,
+            )
+            expected.add(text)
+          }
+          await hears("5000/5000")
+          await hears("5000/5000,5001/5001", addBoard(5001))
+          const edit = "UPDATE boards SET title = 'x' WHERE id = 5001; UPDATE cards SET title = 'y' WHERE id = 5001"
+          await hears("5000/5000,5001/5001y", source.query(edit))
+          await hears(
+            "5001/5001y",
+            source.query(`${REFILL}; DELETE FROM boards WHERE id = 5000; DELETE FROM cards WHERE id = 5000`),
+          )
+          await hears("", signIn(undefined))
+          await until("it is refused", () => [boards, cards].every(({ status }) => status === "error"))
+          await hears("2/4d", signIn("2"))
+          assert.deepEqual(
+            [...states].filter((it) => !expected.has(it)),
+            [],
+          )
+          await client.close()
+          await until("it has ended", () => effect.disposed)
+        })
+      }
+
+      test(`an effect that joins can skip its first rows, when ${syncMode}`, async (t) => {
+        t.after(removeBoards)
+        await addBoard(5000)
+        const [{ boards, cards, join }, heard] = [app(t, "4", { ...INDEXED, syncMode }), [] as unknown[]]
+        // The oldest version skips nothing that is loaded on demand.
+        const isLoaded = syncMode === "on-demand" && version !== "@tanstack/db"
+        if (isLoaded) await shows(join(), "ready 5000")
+        const effect = db.createEffect<Item>({
+          query: (q) =>
+            q
+              .from({ board: boards })
+              .leftJoin({ card: cards }, ({ board, card }) => db.eq(board.id, card.board))
+              .select(({ card }) => ({ id: card.id })),
+          skipInitial: true,
+          onBatch: (events) => void heard.push(...events.map(({ value }) => value.id)),
+        })
+        await shows(join(), "ready 5000")
+        await addBoard(5001)
+        await until("it has heard of a row", () => heard.length > 0)
+        await effect.dispose()
+        assert.deepEqual(heard, [5001])
+      })
     }
 
     test("a join has more keys than a URL can", async (t) => {
