@@ -18,10 +18,16 @@ The table `writer` in the store's schema says which client wrote last. Earlier b
 
 ## Cost and limits
 
-The tables are stale until Postgres's log moves on, and for 10 s more. Each write has one more statement. A store of your own still shuts the earlier client out for good, since the core's bundle has no room for this rule.
+The tables are stale until Postgres's log moves on, and for 10 s more. Each write has one more statement.
 
 A mark that a client leaves as it closes would be quicker, but a tab that closes leaves none. Node 20 has no Web Locks.
 
+## A store of your own
+
+It shut the earlier client out for good. Now a client whose writes keep failing loads the store every 10 s. It replaces what that has if two loads in a row find the same number, the same user, and a position before its own. So the store is stale for about 20 s, and is loaded that often while two clients share it. An erased store is never taken.
+
+The expected failure asked for that within a second of the later client's close. A page that closes leaves no mark, so the tests that replace it allow 40 s of the model's time, and add three cases in which the store must be left alone.
+
 ## Tests
 
-In `clients/typescript/test/pglite.test.ts`: "a client takes the store back…" and the test after it. The story in `known-issues.test.ts` is of a store of your own.
+In `clients/typescript/test/pglite.test.ts`: "a client takes the store back…" and the test after it. In `saving.test.ts`: "a client takes its store back from a later one that has closed", and its three fellows.

@@ -16,7 +16,7 @@ It records the message of Postgres's own error. If a wrapper has kept only the c
 
 ## Cost and limits
 
-A library that rewrites the message of Postgres's own error object is not noticed.
+Knex rewrites the message of Postgres's own error object, which [a later fix](rejection-that-a-library-wraps-blocks-all-writes.md) undoes.
 
 ## Tests
 

@@ -18,6 +18,10 @@ Each draft of the guesses hands the next the rows as the applied writes left the
 
 Those rows are not saved, so a reload between the two confirmations still lacks the row until the second. So does a row that leaves by [its named shape's own filter](guess-ignores-its-named-shapes-filter-and-order.md).
 
+After that reload, the store is as it would be if the client had never held the row, so no rule for guesses can show it. It would have to be saved with the write. But pending writes stay on the device when rows are erased for another user, and the row would stay with them. That was weighed, and not built.
+
+Drafts are made when rows are read, so the row also vanishes if nothing has read the list while both writes were pending.
+
 ## Tests
 
-In `clients/typescript/test/live/guesses.test.ts`: "a row that one write takes out of every query is still guessed by the next, unless it is gone".
+In `clients/typescript/test/live/guesses.test.ts`: "a row that one write takes out of every query is still guessed by the next, unless it is gone". The expected failure after it has the reload.

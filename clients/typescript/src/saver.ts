@@ -5,6 +5,8 @@ import { State } from "./state.js"
 import { backOff, type Timer } from "./timing.js"
 
 const EMPTY: Delta = new State().whole()
+/** In milliseconds. An open client saves each position that it reaches, and two reach it within a heartbeat of each other. */
+const ABANDONED_AFTER = 10_000
 
 export class Saver {
   readonly #store: Store
@@ -22,6 +24,9 @@ export class Saver {
   #lead = 0
   /** The number of the client's last state that had no queries. */
   #emptyAt = 0
+  /** When a client whose writes keep failing last looked at the store, and its number if it was behind that client. */
+  #lookedAt = 0
+  #idle?: number
 
   constructor(store: Store, state: () => Delta, report: (error: unknown) => void) {
     this.#store = store
@@ -90,7 +95,8 @@ export class Saver {
   /**
    * An earlier client may have written since the store was read, as one does while it closes. The later client then
    * replaces all that the store has, and the earlier one is shut out by the number. One that another's erasure has shut
-   * out comes back if it has none of the erased rows left.
+   * out comes back if it has none of the erased rows left. Otherwise it comes back if the same user's rows have stayed
+   * behind its own from one look to the next, unless the store has a rule for that, and so sets `mayHaveWritten`.
    */
   async #send(delta: DeltaSum) {
     let failure: unknown
@@ -100,15 +106,19 @@ export class Saver {
       }
     } catch (error) {
       this.#isUnknown = (error as { mayHaveWritten?: boolean } | undefined)?.mayHaveWritten
-      if (this.#isUnknown || (this.#hasWritten && this.#emptyAt < delta.after)) throw error
+      const looks = this.#isUnknown === undefined && this.#failures > 7 && Date.now() - this.#lookedAt > ABANDONED_AFTER
+      if (this.#isUnknown || (this.#hasWritten && this.#emptyAt < delta.after && !looks)) throw error
+      this.#lookedAt = Date.now()
       failure = error
     }
     if (this.#isClosed) throw new Error("the client has been closed")
     await this.#replace((saved) => {
       if (failure && saved.seq === delta.after + this.#lead) throw failure
-      if (failure && this.#hasWritten && saved.resume.cursor) {
+      const [{ cursor, user, account }, own, idle] = [saved.resume, delta.resume, this.#idle]
+      if (failure && this.#hasWritten && (cursor || this.#emptyAt < delta.after)) {
         this.#emptyAt = 0
-        throw failure
+        this.#idle = user === own.user && account === own.account && +cursor! < +own.cursor! ? saved.seq : undefined
+        if (this.#idle !== saved.seq || idle !== saved.seq) throw failure
       }
       if (this.#waiting) delta.add(this.#waiting)
       this.#waiting = undefined

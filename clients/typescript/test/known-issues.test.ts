@@ -1,9 +1,7 @@
 // Open bugs of the client. Each test states the right behaviour, and is expected to fail.
 
 import assert from "node:assert/strict"
-import { ENGINE } from "./model/engine.js"
 import { knownStory } from "./model/story.js"
-import { tokenOf } from "./model/world.js"
 
 knownStory("a query that keeps being refused for a passing reason loses its rows", /withdrawn/, async (world) => {
   const [query] = [world.open("mine"), world.open("others")]
@@ -19,20 +17,3 @@ knownStory("a query that keeps being refused for a passing reason loses its rows
   }
   assert.equal(query.status, "behind", "the rows have been withdrawn")
 })
-
-knownStory(
-  "a client stays shut out of a store of your own after the later one has closed",
-  /another writer/,
-  async (world) => {
-    const earlier = world.start({ onError() {} })
-    world.open("mine")
-    await world.agrees()
-    const { fetch, WebSocket } = world.engine
-    const later = world.create({ url: ENGINE, fetch, WebSocket, token: tokenOf("ada"), store: world.store })
-    later.query("others")
-    await world.agrees()
-    await later.close()
-    await world.agrees()
-    await earlier.saved()
-  },
-)

@@ -4,6 +4,7 @@ import assert from "node:assert/strict"
 import type { Delta } from "../src/index.js"
 import { pgliteStore } from "../src/pglite.js"
 import { resultsIn } from "./helpers.js"
+import { nameOf } from "./model/database.js"
 import { ENGINE } from "./model/engine.js"
 import { story } from "./model/story.js"
 import { tokenOf, type World } from "./model/world.js"
@@ -250,6 +251,36 @@ story(
   },
   ONCE,
 )
+
+for (const [how, takesItBack] of [
+  ["has closed", true],
+  ["is still open", false],
+  ["has erased it", false],
+  ["had another user", false],
+] as const) {
+  story(
+    `a client ${takesItBack ? "takes" : "does not take"} its store back from a later one that ${how}`,
+    async (world) => {
+      const earlier = world.start({ onError() {} })
+      world.open("mine")
+      await world.agrees()
+      const [{ store }, { fetch, WebSocket }] = [world, world.engine]
+      const token = tokenOf(how === "had another user" ? "ben" : "ada")
+      const later = world.create({ url: ENGINE, fetch, WebSocket, token, store })
+      later.query("others")
+      await world.agrees()
+      if (how !== "is still open") await later.close({ erase: how === "has erased it" })
+      const holders: string[] = []
+      store.after = ({ queries }) => holders.push([...queries.keys()].map(nameOf).join())
+      for (let seconds = 0; seconds < 40; seconds++) await world.agrees(1000)
+      assert.equal(holders.includes("mine"), takesItBack)
+      if (takesItBack) await earlier.saved()
+      if (takesItBack) assert.deepEqual(resultsIn(store.saved!), resultsIn(earlier.state()))
+      await later.close()
+    },
+    ONCE,
+  )
+}
 
 story(
   "an erasure takes its turn at once, so that it cannot come after the next client's writes",

@@ -5,6 +5,7 @@ import type { RowKey, Table, TextRow } from "../delta.js"
 import type { Result, State } from "../state.js"
 import { print, reader } from "../values.js"
 import { type Definition, definitionOf, scopeOf } from "./definition.js"
+import { type Kin, kinOf } from "./kin.js"
 import { printed } from "./printing.js"
 import type { Columns } from "./sql.js"
 import { uncounted } from "./totals.js"
@@ -25,6 +26,7 @@ export interface Legacy {
   /** As the guesses of the writes that have since been applied left them. */
   readonly rows: ReadonlyMap<RowKey, GuessedRow>
   readonly tables: ReadonlyMap<string, { table: Table }>
+  readonly kin?: Kin
 }
 
 /** How a result differs from the engine's. A row that is `undefined` has left it. */
@@ -32,6 +34,8 @@ export type Differences = Map<RowKey, { table: Table; text: TextRow } | undefine
 
 export class Draft {
   readonly rows = new Map<RowKey, GuessedRow>()
+  /** It is set by `finish`. */
+  kin?: Kin
   readonly #tables = new Map<string, { table: Table; columns: Columns }>()
   readonly #definitions = new Map<Result, Definition>()
   /** They name the rows that are inserted without a primary key. */
@@ -81,11 +85,21 @@ export class Draft {
     )
   }
 
+  /** Comes after the last guess, before the state changes. */
+  finish() {
+    const touched = [...this.rows.values()].flatMap(({ before }) => (before ? [before] : []))
+    this.kin = kinOf(this.state, touched, this.legacy?.kin)
+  }
+
   /** For the next draft, once these of its writes have been applied. */
   legacyAfter(writes: readonly string[]): Legacy {
     const departed = [...this.#departed].filter(([key]) => this.rows.has(key))
     const rows = new Map([...departed, ...writes.flatMap((write) => this.#outcomes.get(write) ?? [])])
-    return { rows, tables: new Map([...(this.legacy?.tables ?? []), ...this.#tables]) }
+    // The engine may never have sent what an applied write did to a related row.
+    const kin = new Map(
+      Array.from(this.kin ?? [], ([query, it]) => [query, new Map([...it].filter(([key]) => !rows.has(key)))]),
+    )
+    return { rows, tables: new Map([...(this.legacy?.tables ?? []), ...this.#tables]), kin }
   }
 
   get(name: string, row: Row): Row | undefined {

@@ -1,6 +1,7 @@
 // On the API's side: keeps a handler's statements inside its transaction, and tells a rejected write from a passing fault.
 
 import type { Connection } from "../server.js"
+import { Refusal } from "./api.js"
 import { type Isolation, Nesting, UNDO } from "./nesting.js"
 
 declare const process: { nextTick(callback: () => void): void }
@@ -59,6 +60,13 @@ export function isRejection(error: Failure | undefined): boolean {
   return !DEFINED.test(code) || JUDGES.test(routine) || PARAMETER.test(where)
 }
 
+/** Whether a library's error has Postgres's among its properties, or theirs. */
+const holds = (error: unknown, failure: Failure, depth = 4): boolean =>
+  error === failure ||
+  (depth > 0 &&
+    (error instanceof Error || Array.isArray(error)) &&
+    Object.getOwnPropertyNames(error).some((name) => holds(Reflect.get(error, name), failure, depth - 1)))
+
 /**
  * Lends a handler the connection until it has ended. A branch of it may run on, as under `Promise.all` when another has
  * thrown. That branch's statements would come after the `ROLLBACK`, and commit by themselves or join another request's.
@@ -73,6 +81,8 @@ export async function runHandler(
 ): Promise<void> {
   const running = new Set<Promise<unknown>>()
   let failure: Failure | undefined
+  /** The same as Postgres sent it. Knex adds the SQL to its message. */
+  let original: Failure | undefined
   /** Why only a new transaction can do the write, whatever the handler makes of that. */
   let fatal: unknown
   let isOver = false
@@ -107,7 +117,8 @@ export async function runHandler(
     const result = isOver || fatal ? Promise.reject(new Error("the write's transaction has ended")) : send(sql, rest)
     const end = (error?: Failure) => {
       running.delete(ended)
-      if (error && error.code !== IN_FAILED_TRANSACTION) failure = error
+      if (error && error.code !== IN_FAILED_TRANSACTION)
+        [failure, original] = [error, { ...error, message: error.message }]
       if (error?.code === SERIALIZATION_FAILURE) fatal ??= error
       isAnswering = nesting.isOpen
       // This comes after all that the result wakes, and before any timer or other reply.
@@ -133,7 +144,12 @@ export async function runHandler(
     if (failure) await database.query("SELECT")
     if (nesting.isInDoubt) throw new Error(IN_DOUBT)
   } catch (error) {
-    throw fatal ?? ((error as Failure | undefined)?.code === IN_FAILED_TRANSACTION ? (failure ?? error) : error)
+    if (fatal || !failure || error instanceof Refusal) throw fatal ?? error
+    const { code, message } = unwrapped(error as Failure)
+    const isItsEcho = code === IN_FAILED_TRANSACTION
+    if (isRejection(original) && (isItsEcho || holds(error, failure) || `${message}`.includes(original!.message!)))
+      throw original
+    throw isItsEcho ? failure : error
   } finally {
     clearInterval(heartbeat)
     isOver = true

@@ -493,6 +493,7 @@ export class PendingWrites implements Writes, Overlay {
         this.#reportOnce(entry, error)
       }
     }
+    draft.finish()
     return draft
   }
 

@@ -45,7 +45,7 @@ export class Placing {
     const fresh = new Map<RowKey, SharedRow | undefined>()
     const differences = definition.grouping
       ? totalsOf(query, result, definition, draft, this.state)
-      : [...differencesOf(result, definition, draft), ...this.#borrowed(result, definition, draft)]
+      : [...differencesOf(result, definition, draft), ...this.#borrowed(query, result, definition, draft)]
     for (const [key, row] of differences) {
       const known = former?.sources.get(key)
       fresh.set(key, row && (known && isSame(known.text, row.text) ? known : { ...row, holders: [] }))
@@ -57,7 +57,12 @@ export class Placing {
   }
 
   /** A parent that is new, or has a new link, has related rows that the engine has not sent. Other queries may hold them. */
-  #borrowed({ members, saved }: Result, { parents, scope, filter }: Definition, draft: Draft): Differences {
+  #borrowed(
+    own: QueryKey,
+    { members, saved }: Result,
+    { parents, scope, filter }: Definition,
+    draft: Draft,
+  ): Differences {
     const borrowed: Differences = new Map()
     if (!parents) return borrowed
     const [theirs, ours, links] = [Object.keys(parents.on), Object.values(parents.on), new Set<string | undefined>()]
@@ -67,6 +72,8 @@ export class Placing {
       if (link !== undefined && link !== (before && linkOf(before, theirs))) links.add(link)
     }
     const columns = new Map(saved.columns.map((column) => [column.name, column]))
+    for (const [key, row] of draft.kin?.get(own) ?? [])
+      if (links.has(linkOf(row.text, ours)) && !this.state.rows.has(key) && !draft.rows.has(key)) borrowed.set(key, row)
     for (const [query, other] of links.size > 0 ? this.state.results : []) {
       const lender = definitionOf(query, this.state)
       if (lender.scope !== scope || lender.grouping) continue

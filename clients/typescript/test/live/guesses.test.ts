@@ -5,10 +5,12 @@ import { after, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import pg from "pg"
 import WebSocket from "ws"
+import { deviceStore } from "../../src/device.js"
 import { createClient, type Row, type TableQuery } from "../../src/index.js"
 import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
 import { createWrites } from "../../src/writes.js"
 import { knownIssue, seeded } from "../helpers.js"
+import { MemoryRecords } from "../model/records.js"
 import { sendTo, WRITERS } from "./api.js"
 import { setting, source, token, until } from "./support.js"
 
@@ -320,6 +322,32 @@ test("a row that one write takes out of every query is still guessed by the next
   }
 })
 
+knownIssue("a row that one write has moved out and the next moves back outlasts a reload", /vanished/, async (t) => {
+  await source.query("CREATE TABLE errands (id int PRIMARY KEY, stage int); INSERT INTO errands VALUES (1, 0)")
+  const [records, send] = [new MemoryRecords(), sendTo(handlers)]
+  async function visit() {
+    const own = createClient({ url, secret, token: token("ada"), WebSocket, store: deviceStore(records) })
+    t.after(() => own.close())
+    const held = createWrites(own, {
+      send: (write, context) => (write.number > 1 ? Promise.reject(new Error("down")) : send(write, context)),
+      guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
+    })
+    const query = own.query({ table: "errands", where: "stage = 0" })
+    await until("it is live", () => query.status === "live")
+    return { own, held, query }
+  }
+  const first = await visit()
+  const made = [1, 0].map((stage) => first.held.run("update", { table: "errands", row: { id: 1, stage } }))
+  const before = first.query.rows
+  await Promise.all([made[0]!.confirmed, made[1]!.saved])
+  assert.deepEqual(first.query.rows, before)
+  await first.own.saved()
+  await first.own.close()
+  const { held, query } = await visit()
+  await until("it has the second write", () => held.pending.length === 1)
+  assert.deepEqual(query.rows, before, "the row has vanished")
+})
+
 test("a value is never taken for another because of how it is spelt", async () => {
   const cases: [type: string, former: string, guess: string, where?: string][] = [
     ["citext", "kim", "Kim"],
@@ -379,6 +407,28 @@ test("related rows are guessed as Postgres then has them, also from other querie
     assert.notDeepEqual(guessed, before)
     assert.deepEqual([row, guessed], [row, look()])
   }
+})
+
+test("a row that one write moves out of a list and the next moves back keeps its related rows", async (t) => {
+  await source.query(`INSERT INTO issues VALUES (7, 1, 'ada', 7); INSERT INTO comments VALUES (7, 7, 'ada', false)`)
+  const own = createClient({ url, secret, token: token("ada"), WebSocket })
+  t.after(() => own.close())
+  const send = sendTo(handlers)
+  const held = createWrites(own, {
+    async send(write, context) {
+      await until("the earlier ones are confirmed", () => held.pending.length + write.number <= 4)
+      return send(write, context)
+    },
+    guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
+  })
+  const include = { assignee: true, comments: { include: { author: true } } }
+  const query = own.query("issues", { where: "stage = 7", include })
+  await query.ready
+  const before = query.rows
+  const made = [8, 9, 7].map((stage) => held.run("update", { table: "issues", row: { id: 7, stage } }))
+  const seen = [query.rows]
+  for (const { confirmed } of made) seen.push(await confirmed.then(() => query.rows))
+  assert.deepEqual(seen, Array(4).fill(before))
 })
 
 test("the API applies a write once, in order, and records a refusal in its place", async () => {
@@ -613,6 +663,23 @@ test("a refusal has Postgres's message, and not the SQL and values that a query 
     const outcome = await outcomeOf((database) => database.query("SELECT 1 / 0").catch(wrap))
     assert.match(`${outcome}`, /^(?!.*secret).*(division by zero|22012)/)
   }
+})
+
+test("a rejection refuses a write wherever a library's error has it, and an error of the handler's own does not", async () => {
+  const wrapped = (wrap: (error: Error) => unknown) =>
+    outcomeOf((database) => database.query("SELECT 1 / 0").catch((error) => Promise.reject(wrap(error))))
+  for (const wrap of [
+    (nativeError: Error) => Object.assign(new Error("failed"), { nativeError }),
+    (cause: Error) => new Error("failed", { cause: new AggregateError([cause]) }),
+    ({ message }: Error) => new Error(`secret: ${message}`),
+    (error: Error) => Object.assign(error, { message: `secret - ${error.message}` }),
+  ])
+    assert.deepEqual(await wrapped(wrap), ["division by zero", []])
+  assert.deepEqual(await wrapped(({ message }) => new Refusal(`no ${message}`)), ["no division by zero", []])
+  await assert.rejects(
+    wrapped(() => new Error("later")),
+    /later/,
+  )
 })
 
 test("a value that its type cannot parse refuses a write, and another service's error code does not", async () => {
