@@ -1,13 +1,23 @@
-# A tab with a new role reloads deleted rows (open)
+# A tab with a new role reloaded deleted rows
 
-A model's review of the clients and connectors at `a105ae6d` found this. Its script is [`pages/tab-with-a-new-role-reloads-deleted-rows`](../../tests/known-issues/pages/tab-with-a-new-role-reloads-deleted-rows.mjs).
+A model's test of the clients at `a105ae6d` found this. Its script is `pages/tab-with-a-new-role-reloads-deleted-rows`.
 
-## How it shows
+## How it showed
 
-With the option `user`, one of two tabs gets a token with another claim over 4 s before the other. Later it is the only tab, and its `saved()` resolves. A reload shows the rows that the other tab left, however old. After a confirmed write it shows none while offline (P42, P43).
+With `user`, one of two tabs got a token with a new role, and the other was closed. After `saved()`, a reload showed the rows that the closed tab had left, with one that had since been deleted (P42, P43).
 
 ## Cause
 
-The tab starts [a group of its own](tabs-of-one-user-share-another-organizations-rows.md), which saves under another name. `Keeper` in `device/keeper.ts` never returns to the first, and that is the only one that a new page reads.
+A tab whose claims differ from its leader's [starts a group of its own](tabs-of-one-user-share-another-organizations-rows.md), and saves its rows under another name. It kept that name for life, and no reload looks there.
 
-Open.
+## Fix
+
+Such a tab looks each second, and in `saved()`, whether the first group still has a tab. If not, it takes that group's name again, with its rows and its connection.
+
+## Cost and limits
+
+While the first group has a tab, a reload of the other still finds no saved rows.
+
+## Test
+
+In `clients/typescript/test/tabs.test.ts`: "a reload finds the rows of a tab whose claims differed from one that has gone". "A reload finds the rows of a tab whose claims differ from an open one's" is expected to fail.

@@ -22,7 +22,7 @@ A tab does not wait for the 4 s if its token is good and the leader's has expire
 
 ## Cost and limits
 
-Such a tab waits 4 s for its rows, has its own connection, and does not find its rows in the store after a reload. That also befalls a tab whose cached token has an older role or session, or a claim of an unusual name that changes at each renewal.
+Such a tab waits 4 s for its rows, has its own connection, and does not find its rows in the store after a reload [while the other tab is open](tab-with-a-new-role-reloads-deleted-rows.md). That also befalls a tab whose cached token has an older role or session, or a claim of an unusual name that changes at each renewal.
 
 ## Tests
 

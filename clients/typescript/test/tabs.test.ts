@@ -580,6 +580,34 @@ for (const claims of [
   })
 }
 
+/** A tab with another role than its leader's saves its rows, and reloads while the engine does not answer. */
+async function reloadWithAnotherRole(browser: Browser, isLeaderGone: boolean) {
+  const open = (role: string) => browser.open("ada", ["others"], { user: () => "ada", token: tokenOf("ada", { role }) })
+  const first = open("guest")
+  await browser.agrees()
+  const second = open("admin")
+  await browser.agrees(7000)
+  if (isLeaderGone) first.crash()
+  const { firstSyncs } = browser.world
+  await browser.agrees(3000)
+  await Promise.all([second.client.saved(), browser.world.run()])
+  assert.equal(browser.world.firstSyncs, firstSyncs)
+  const { position } = second.client
+  second.crash()
+  const reloaded = open("admin")
+  for (let time = 0; time < 5000; time += 100) await browser.world.clock.pass(100)
+  assert(reloaded.client.position === position, "it has not found its rows")
+}
+
+tabStory("a reload finds the rows of a tab whose claims differed from one that has gone", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  await reloadWithAnotherRole(browser, true)
+})
+
+knownStory("a reload finds the rows of a tab whose claims differ from an open one's", /has not found/, (world) =>
+  reloadWithAnotherRole(new Browser(world, SCRIPT), false),
+)
+
 tabStory("a tab of a new session does not wait for a leader whose token has expired", async (browser, ...tabs) => {
   for (const tab of tabs) tab.crash()
   const open = (claims: object) => browser.open("ada", ["mine"], { user: () => "ada", token: tokenOf("ada", claims) })

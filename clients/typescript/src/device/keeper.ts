@@ -18,6 +18,8 @@ const SETTLING_TIME = 5000
 const PROMPT_TIME = 5000
 /** How long two tabs may differ in their claims. One of them may only have yet to notice a switch. */
 const AGREEING_TIME = 4000
+/** How often a tab that has a group of its own looks whether the others have gone. */
+const RETURNING_INTERVAL = 1000
 
 const mayChooseRows = (path: string) => outlastsRenewal(path.slice(1))
 
@@ -63,6 +65,8 @@ class Keeper implements Attachment {
   readonly #announcements?: ReturnType<NonNullable<Device["tabs"]>["listen"]>
   /** Since when the leader has had other claims. */
   #differsSince?: number
+  /** The last session that began because they differed. */
+  #apart?: Session
   #waiting: (() => void)[] = []
   #timer?: Timer
   #isClosed = false
@@ -133,6 +137,7 @@ class Keeper implements Attachment {
   }
 
   async saved() {
+    if (this.#apart) await this.#returnIfAlone()
     if (!this.#session && !this.#isClosed) await new Promise<void>((resolve) => this.#waiting.push(resolve))
     await (this.#session?.saved() ?? this.#ended)
   }
@@ -222,8 +227,30 @@ class Keeper implements Attachment {
     else {
       this.#changeUser(`${this.#identity} ${JSON.stringify(own)}`, "leave")
       if (this.#session) this.#session.user = this.#user
+      if (this.client.ownership.account) this.#apart = this.#session
+      void this.#returnIfAlone()
     }
     return false
+  }
+
+  /** A reload looks for rows under the `user` alone, so the tab saves its own there once no other tab does. */
+  async #returnIfAlone() {
+    const session = this.#apart
+    if (!session || session !== this.#session) return
+    const owners = await this.device.tabs!.owners().catch(() => undefined)
+    if (session !== this.#session) return
+    if (!owners || owners.includes(this.#ownerOf(this.#identity!)) || session.isErased) {
+      clearTimeout(this.#timer)
+      this.#timer = setTimeout(() => this.#returnIfAlone(), RETURNING_INTERVAL)
+      return
+    }
+    this.#end("leave")
+    this.#begin(this.#identity!)
+    this.#session!.user = session.user
+  }
+
+  #ownerOf(identity: string): string {
+    return `${ROWS}${this.client.options.url} ${identity}`
   }
 
   async #sampleTokens(binding: Binding) {
@@ -266,7 +293,7 @@ class Keeper implements Attachment {
     if (this.#isClosed) return
     clearTimeout(this.#timer)
     this.#newClaims = this.#differsSince = undefined
-    const owner = `${ROWS}${this.client.options.url} ${identity}`
+    const owner = this.#ownerOf(identity)
     const admits = (user: string | undefined) => {
       this.client.token.checkUser()
       this.client.ownership.identify()

@@ -59,6 +59,10 @@ export class Session {
     this.#swept = sweep(device, owner).catch(() => {})
   }
 
+  get isErased(): boolean {
+    return this.#isErased
+  }
+
   /** Resumes from the rows that the client has, or else from the store. */
   lead(): Promise<void> {
     this.#leading ??= this.#lead()
