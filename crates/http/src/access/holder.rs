@@ -25,6 +25,8 @@ const ALIGNMENT: u64 = 8;
 pub struct Holder {
     /// It depends on the secret and on the filter, so nobody can search for two filters that share it.
     key: [u8; 32],
+    /// A secret hash of the whole shape. Shapes that share the key may need different permissions.
+    shape: u64,
     user: u64,
     has_token: bool,
     /// It is set if access rests on a claim or a ticket, which the user can lose and regain.
@@ -49,7 +51,7 @@ impl Holder {
             cipher.sign(&("related", key, link, &shape.table, Holder::behind_proxy(cipher, shape, None).key))
         });
         let user = user.map_or(NOBODY, |user| number(cipher.sign(&("user", user))) | 1);
-        Holder { key, user, has_token: false, term: None }
+        Holder { key, shape: number(cipher.sign(&("whole", shape))), user, has_token: false, term: None }
     }
 
     pub fn during(self, term: Option<Term>) -> Holder {
@@ -67,10 +69,10 @@ impl Holder {
         }
     }
 
-    /// It means nothing unless the handle is this holder's.
+    /// It means nothing unless the handle is this holder's. One that is sent to another shape gives another stream's id.
     pub fn stream(&self, Handle { identity, seal, .. }: Handle) -> StreamId {
         let (start, user) = seal.map(|seal| (seal.start.0, seal.user)).unwrap_or_default();
-        let numbers = [identity.epoch.nonce, identity.query, start, user].map(u64::to_le_bytes);
+        let numbers = [identity.epoch.nonce, identity.query, start, user, self.shape].map(u64::to_le_bytes);
         *blake3::keyed_hash(&self.key, numbers.as_flattened()).as_bytes().first_chunk().expect("32 bytes")
     }
 

@@ -350,6 +350,22 @@ async fn a_window_that_grows_twice_still_cannot_read_its_lapse() {
     assert_eq!(third.header("sharedview-refetch-reason"), "access_lapsed");
 }
 
+#[tokio::test]
+async fn a_token_that_is_shown_to_another_shape_vouches_for_nothing() {
+    let shapes = "shapes.docs = { table = 'docs', require = { org = 'acme' } }
+        shapes.tasks = { table = 'tasks', require = { org = 'other' } }";
+    let (world, _file) = world_with(shapes, DOCS, &["--jwt-secret", KEY]).await;
+    let member = |lifetime| bearer(&world, &token(get_current_timestamp(), lifetime));
+    member(3600).get("/v1/shapes/docs?offset=-1").await;
+    let issued = get_current_timestamp();
+    let first = member(LIFETIME).get("/v1/shapes/docs?offset=-1").await;
+    let outsider = bearer(&world, &signed(KEY.as_bytes(), json!({ "org": "other", "iat": issued })));
+    assert_eq!(outsider.get(&format!("/v1/shapes/tasks?{}", first.place())).await.status, 409);
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    let returned = member(3600).get(&format!("/v1/shapes/docs?{}", first.place())).await;
+    assert_eq!(returned.status, 409, "{returned:?}");
+}
+
 /// A search of 2,000 rows, none of which matches it.
 const SEARCHED: &str = "INSERT INTO docs SELECT n, repeat(md5(n::text), 8) FROM generate_series(10, 2009) n";
 
