@@ -16,6 +16,7 @@ pub mod relations;
 pub mod rules;
 mod secret;
 pub mod shapes_file;
+mod signatures;
 mod subqueries;
 mod tables;
 pub mod term;

@@ -1,14 +1,10 @@
-//! Verifies JSON Web Tokens. The verifying key decides the family of algorithms, so a token cannot choose a
-//! weaker one.
+//! Verifies JSON Web Tokens: keeps the issuer's keys, and checks the claims of a token that one of them has signed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use hyper::{StatusCode, Uri};
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
-use jsonwebtoken::{AlgorithmFamily, DecodingKey, Validation};
 use parking_lot::RwLock;
 use serde_json::Value;
 use tokio::sync::{Notify, Semaphore, watch};
@@ -16,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::error::AccessError;
 use super::secret::spellings;
+use super::signatures::{Key, Unverified};
 use crate::transport::problem::Problem;
 
 /// The least length of an HS256 key in RFC 7518. A shorter one can be guessed offline from any token.
@@ -33,12 +30,12 @@ const VERIFIED_TOKEN_BYTES: usize = 1 << 20;
 const MAX_KEY_ID_BYTES: usize = 1024;
 const MAX_JWKS_BYTES: u64 = 1 << 20;
 /// The leeway on `nbf`, for an issuer whose clock is ahead. There is none on `exp`.
-const LEEWAY_SECONDS: u64 = 30;
+const LEEWAY_SECONDS: f64 = 30.0;
 const MAX_LIFETIME: Duration = Duration::from_secs(366 * 86_400);
 
 struct VerifyingKey {
     id: Option<String>,
-    key: DecodingKey,
+    key: Key,
 }
 
 #[derive(Clone, Default)]
@@ -82,10 +79,8 @@ impl Keys {
                 "--jwt-secret is a public key or a certificate: give --jwks-url for those".into(),
             ));
         }
-        let key = |text: &str| {
-            Some(VerifyingKey { id: None, key: DecodingKey::from_secret(text.as_bytes()).ok()? })
-        };
-        let keys = KeySet { keys: spellings(secret).filter_map(key).collect(), is_outdated: false };
+        let key = |text: &str| VerifyingKey { id: None, key: Key::Secret(text.into()) };
+        let keys = KeySet { keys: spellings(secret).map(key).collect(), is_outdated: false };
         Ok(Keys {
             current: watch::channel(keys).1,
             stale: None,
@@ -171,12 +166,7 @@ fn fetch(url: Uri) -> Result<Arc<[VerifyingKey]>, Box<dyn std::error::Error + Se
     let set: Value =
         serde_json::from_slice(&response.body_mut().with_config().limit(MAX_JWKS_BYTES).read_to_vec()?)?;
     let usable = |jwk: &Value| {
-        let jwk: Jwk = serde_json::from_value(jwk.clone()).ok()?;
-        let key = DecodingKey::from_jwk(&jwk).ok()?;
-        // A symmetric key that is published would let anyone sign.
-        let signs = key.family() != AlgorithmFamily::Hmac
-            && jwk.common.public_key_use != Some(PublicKeyUse::Encryption);
-        signs.then_some(VerifyingKey { id: jwk.common.key_id, key })
+        Some(VerifyingKey { id: jwk["kid"].as_str().map(Into::into), key: Key::published(jwk)? })
     };
     Ok(set["keys"].as_array().ok_or("it has no `keys`")?.iter().filter_map(usable).collect())
 }
@@ -202,28 +192,30 @@ impl Tokens {
         if let Some(claims) = self.keys.known_claims(&blake3::hash(token.as_bytes())) {
             return read_claims(claims);
         }
-        // Only the key's id is kept while the request waits, since a decoded header can be large.
-        let id = jsonwebtoken::decode_header(token).map_err(|_| refused("is not a signed JWT"))?.kid;
+        let unverified = Unverified::parse(token).ok_or_else(|| refused("is not a signed JWT"))?;
+        let id = &unverified.key_id;
         if id.as_ref().is_some_and(|id| id.len() > MAX_KEY_ID_BYTES) {
             return Err(refused("is not signed with a known key"));
         }
         let mut current = self.keys.current.clone();
         let mut keys = current.borrow_and_update().clone();
-        let mut claims = self.signed_claims(token, id.as_ref(), &keys)?;
+        let signed = |keys: &KeySet| keys.for_id(id.as_ref()).find_map(|it| unverified.claims(&it.key));
+        let mut claims = signed(&keys);
         // The issuer may have just rotated its keys, and need not have given the new one an id of its own.
         if claims.is_none()
             && let Some(renewed) = self.keys.renewed(current).await?
         {
             keys = renewed;
-            claims = self.signed_claims(token, id.as_ref(), &keys)?;
+            claims = signed(&keys);
         }
         if let Some(claims) = claims {
-            return read_claims(claims);
+            self.check(&claims)?;
+            return read_claims(self.keys.remember(&keys, token, claims));
         } else if keys.keys.is_empty() {
             return Err(Problem::Unavailable("this node has no keys to check tokens with"));
         }
         // A 401 would end the client's stream, and applications often sign the user out for one.
-        if keys.is_outdated && !keys.keys.iter().any(|key| id.is_some() && key.id == id) {
+        if keys.is_outdated && !keys.keys.iter().any(|key| id.is_some() && key.id == *id) {
             return Err(Problem::Unavailable(
                 "the token's key is not known, and the issuer's keys cannot be read",
             ));
@@ -231,47 +223,40 @@ impl Tokens {
         Err(refused("is not signed with a known key"))
     }
 
-    /// It is `None` if none of the keys has signed the token.
-    fn signed_claims(
-        &self,
-        token: &str,
-        id: Option<&String>,
-        keys: &KeySet,
-    ) -> Result<Option<Arc<Value>>, Problem> {
-        for VerifyingKey { key, .. } in keys.for_id(id) {
-            match jsonwebtoken::decode(token, key, &self.validation(key)).map_err(|error| error.into_kind()) {
-                Ok(verified) => return Ok(Some(self.keys.remember(keys, token, verified.claims))),
-                Err(ErrorKind::ImmatureSignature) => return Err(refused("is not valid yet")),
-                Err(ErrorKind::InvalidIssuer) => return Err(refused("is not from --jwt-issuer")),
-                Err(ErrorKind::InvalidAudience) => return Err(refused("is not for --jwt-audience")),
-                Err(ErrorKind::MissingRequiredClaim(claim)) => {
-                    return Err(refused(&format!("has no `{claim}`")));
-                }
-                Err(_) => {}
-            }
+    /// Checks all that stays true once it is. The expiry is checked at each use.
+    fn check(&self, claims: &Value) -> Result<(), Problem> {
+        let required = [("exp", true), ("iss", self.issuer.is_some()), ("aud", self.audience.is_some())];
+        if let Some((name, _)) =
+            required.iter().find(|(name, is_required)| *is_required && claims[name].is_null())
+        {
+            return Err(refused(&format!("has no `{name}`")));
         }
-        Ok(None)
-    }
-
-    fn validation(&self, key: &DecodingKey) -> Validation {
-        let mut validation = Validation::new_for_family(key.family());
-        (validation.validate_exp, validation.validate_nbf, validation.leeway) = (false, true, LEEWAY_SECONDS);
-        if let Some(issuer) = &self.issuer {
-            validation.set_issuer(&[issuer]);
-            validation.required_spec_claims.insert("iss".into());
+        if claims.get("nbf").is_some_and(|nbf| nbf.as_f64().is_none_or(|nbf| nbf > now() + LEEWAY_SECONDS)) {
+            return Err(refused("is not valid yet"));
         }
-        if let Some(audience) = &self.audience {
-            // One audience can be a URL with a comma in it, so the whole text counts too.
-            validation.set_audience(&Vec::from_iter(audience.split(',').map(str::trim).chain([&**audience])));
-            validation.required_spec_claims.insert("aud".into());
+        if self.issuer.as_ref().is_some_and(|issuer| !names(&claims["iss"], issuer)) {
+            return Err(refused("is not from --jwt-issuer"));
         }
-        validation
+        // One audience can be a URL with a comma in it, so the whole text counts too.
+        let mut ours = self.audience.iter().flat_map(|all| all.split(',').map(str::trim).chain([&**all]));
+        if !claims["aud"].is_null() && !ours.any(|audience| names(&claims["aud"], audience)) {
+            return Err(refused("is not for --jwt-audience"));
+        }
+        Ok(())
     }
 }
 
+/// Whether a claim is this text, or a list that has it.
+fn names(claim: &Value, name: &str) -> bool {
+    claim == name || claim.as_array().is_some_and(|all| all.iter().any(|it| it == name))
+}
+
+fn now() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
+
 fn read_claims(claims: Arc<Value>) -> Result<Token, Problem> {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-    let left = claims["exp"].as_f64().map(|expiry| expiry - now).filter(|left| *left > 0.0);
+    let left = claims["exp"].as_f64().map(|expiry| expiry - now()).filter(|left| *left > 0.0);
     let left = left.ok_or_else(|| refused("has expired"))?.min(MAX_LIFETIME.as_secs_f64());
     let user = match &claims["sub"] {
         Value::String(user) => user.clone(),

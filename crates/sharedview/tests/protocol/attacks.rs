@@ -1,5 +1,6 @@
 //! Somebody with a good token for user 1, or with none, wants user 2's rows, or to keep them from user 2.
 
+mod algorithms;
 mod anonymous;
 mod channels;
 mod database;
@@ -161,7 +162,11 @@ async fn forged_tokens_are_refused() {
         good("exp", json!("never")),
         good("exp", Value::Null),
         good("nbf", json!(now + 3000)),
+        good("nbf", json!("now")),
         good("iss", json!("them")),
+        good("iss", json!(["them"])),
+        good("aud", json!([])),
+        good("aud", json!({ "sync": true })),
         good("iss", Value::Null),
         good("aud", json!("billing")),
         good("aud", Value::Null),
@@ -316,10 +321,9 @@ async fn limits_hold_one_user_and_not_the_next() {
     }
 }
 
-#[tokio::test]
-async fn published_keys_rotate_and_cannot_be_used_as_secrets() {
-    let published = Arc::new(Mutex::new(Value::Null));
-    let (issuer, served) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), published.clone());
+/// Serves these keys as a JWKS, and returns its URL.
+async fn issuer(served: Arc<Mutex<Value>>) -> String {
+    let issuer = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/keys", issuer.local_addr().unwrap());
     tokio::spawn(async move {
         while let Ok((mut socket, _)) = issuer.accept().await {
@@ -332,7 +336,13 @@ async fn published_keys_rotate_and_cannot_be_used_as_secrets() {
                 .await;
         }
     });
-    let world = world(&["--jwks-url", &url]).await;
+    url
+}
+
+#[tokio::test]
+async fn published_keys_rotate_and_cannot_be_used_as_secrets() {
+    let published = Arc::new(Mutex::new(Value::Null));
+    let world = world(&["--jwks-url", &issuer(published.clone()).await]).await;
     let token = |id: &str, pair: &rcgen::KeyPair| {
         let header = Header { kid: Some(id.into()), ..Header::new(Algorithm::ES256) };
         let key = EncodingKey::from_ec_der(pair.serialized_der());
