@@ -22,7 +22,7 @@ Another role's setting counts if that role can log in and can insert into or upd
 
 Such queries stop working at the upgrade where the database is not in UTC, even if the application's sessions set UTC for themselves. A cast of a text column to `timestamptz` is refused there too, although its values may all have offsets.
 
-They also stop if an administrator, or an analyst with a table of their own, has set another zone for their role. The refusal names that zone, but not the role.
+They also stop if an administrator, or an analyst with a table of their own, has set another zone for their role. The refusal [names that role](refusal-for-a-roles-zone-names-no-role.md).
 
 The monitor makes one more small query each second. For about that long after the zone changes, or after the first start of an upgraded leader, such queries are still answered in UTC. When a database leaves UTC, every open stream reconnects once and keeps its rows.
 

@@ -102,6 +102,11 @@ impl Describer {
         })
     }
 
+    /// The zone of a session whose role has none of its own, unless that is UTC.
+    pub async fn default_zone(&mut self) -> Result<Option<String>, IngestError> {
+        Ok(crate::zone::find_default(&mut self.0).await?)
+    }
+
     /// See [`sv_model::Catalog::zone`].
     pub async fn zone(&mut self) -> Result<Option<String>, IngestError> {
         Ok(crate::zone::find(&mut self.0).await?)

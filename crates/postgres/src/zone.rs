@@ -19,7 +19,7 @@ const SETTINGS: &str = "WITH of_all AS (
   SELECT json_build_object(
     'of_role', (SELECT zone FROM overrides WHERE setrole <> 0 ORDER BY setdatabase DESC LIMIT 1),
     'of_database', (SELECT zone FROM overrides WHERE setrole = 0 ORDER BY setdatabase DESC LIMIT 1),
-    'of_writers', ARRAY(SELECT zone
+    'of_writers', ARRAY(SELECT json_build_object('zone', zone, 'role', quote_ident(rolname), 'database', quote_ident(current_database()))
       FROM (SELECT DISTINCT ON (setrole) setrole, zone FROM of_all ORDER BY setrole, setdatabase DESC) own
       JOIN pg_roles r ON r.oid = setrole
       WHERE rolcanlogin AND has_database_privilege(setrole, current_database(), 'CONNECT')
@@ -49,11 +49,30 @@ struct Settings {
     of_database: Option<String>,
     /// What it has set for the roles that can log in and write to a table, any of which may be the application's. Any role
     /// may set its own zone, and one that only reads must not be able to have the application's queries refused.
-    of_writers: Vec<String>,
+    of_writers: Vec<Writer>,
     /// What the session had before it set its own. That is the server's present zone, unless the session began under one
     /// of the two above, or the URL has a zone.
     of_session: String,
     is_superuser: bool,
+}
+
+/// A role that has a zone of its own. The names are quoted for SQL.
+#[derive(Deserialize)]
+struct Writer {
+    zone: String,
+    role: String,
+    database: String,
+}
+
+impl Writer {
+    /// It stands for the zone's name in refusals.
+    fn describe(&self) -> String {
+        let Writer { zone, role, database } = self;
+        format!(
+            "{zone} for the role {role}, which can log in and write \
+             (if it can do without, run ALTER ROLE {role} IN DATABASE {database} SET timezone = 'UTC')"
+        )
+    }
 }
 
 impl Settings {
@@ -71,15 +90,21 @@ impl Settings {
             None if self.is_superuser => connection.json(CONFIGURED, &[]).await?,
             None => HIDDEN.into(),
         };
-        let of_writer = self.of_writers.iter().find(|zone| !is_utc(zone));
+        let of_writer = self.of_writers.iter().find(|writer| !is_utc(&writer.zone));
         let other = own.into_iter().chain([of_database]).find(|zone| !is_utc(zone));
-        Ok(other.or(of_writer.map(|zone| format!("{zone} for a role that can write"))))
+        Ok(other.or(of_writer.map(Writer::describe)))
     }
 }
 
 /// The database's zone, unless that is UTC.
 pub async fn find(connection: &mut Connection) -> Result<Option<String>> {
     connection.json::<Settings>(SETTINGS, &[]).await?.other_than_utc(connection).await
+}
+
+/// The same for a session whose role has no zone of its own.
+pub async fn find_default(connection: &mut Connection) -> Result<Option<String>> {
+    let settings = Settings { of_writers: Vec::new(), ..connection.json(SETTINGS, &[]).await? };
+    settings.other_than_utc(connection).await
 }
 
 /// Brings the catalog's zone up to date. Returns a new connection if this one can no longer tell the zone.

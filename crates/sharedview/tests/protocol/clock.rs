@@ -144,9 +144,11 @@ async fn the_zone_of_a_role_that_writes_counts_and_that_of_one_that_only_reads_d
     let world = World::new(&format!("{SHARES}; {roles}"), &[]).await;
     let request = format!("table=shares&offset=-1&where={}", encoded("ends >= '2027-01-05'"));
     let first = world.shape(&request).await;
-    assert!(first.status == 400 && first.text().contains("AEST-10"), "{first:?}");
+    let remedy = "ALTER ROLE app IN DATABASE postgres SET timezone = 'UTC'";
+    assert!(first.status == 400 && first.text().contains("AEST-10 for the role app"), "{first:?}");
+    assert!(first.text().contains(remedy), "{first:?}");
     for (sql, status) in [
-        ("ALTER ROLE app IN DATABASE postgres SET timezone = 'UTC'", 200),
+        (remedy, 200),
         ("GRANT UPDATE (ends) ON shares TO analyst", 400),
         ("ALTER ROLE analyst NOLOGIN", 200),
     ] {

@@ -206,6 +206,11 @@ async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
     let compare = || with_file(&postgres, shapes, &Vec::from_iter(command.iter().map(String::as_str)));
     let (succeeded, said) = compare();
     assert!(succeeded && !said.contains("none of the users"), "{said}");
+    let writer =
+        "CREATE ROLE clerk LOGIN; GRANT INSERT ON notes TO clerk; ALTER ROLE clerk SET timezone = 'JST-9'";
+    postgres.execute(writer).await.unwrap();
+    let (succeeded, said) = compare();
+    assert!(succeeded, "{said}");
     let drift = "DROP POLICY team ON documents; CREATE POLICY more ON notes USING (id = 2); REVOKE SELECT (name) ON profiles FROM authenticated";
     postgres.execute(drift).await.unwrap();
     let (succeeded, said) = compare();

@@ -43,9 +43,13 @@ pub async fn search_paths(database: &mut Describer, role: &str) -> Result<Vec<St
     Ok(database.json(SETTINGS, &[role, "search_path", r#""$user", public"#]).await?)
 }
 
-/// A time zone other than UTC that a session of the role may begin with.
-pub async fn other_zone(database: &mut Describer, role: &str) -> Result<Option<String>> {
-    let of_server = database.zone().await?.unwrap_or("UTC".into());
+/// A time zone other than UTC that a session of the role may begin with, if one that sets none has `default`.
+pub async fn other_zone(
+    database: &mut Describer,
+    role: &str,
+    default: Option<String>,
+) -> Result<Option<String>> {
+    let of_server = default.unwrap_or("UTC".into());
     let zones: Vec<String> = database.json(SETTINGS, &[role, "TimeZone", &of_server]).await?;
     Ok(zones.into_iter().find(|zone| !UTC.iter().any(|it| it.eq_ignore_ascii_case(zone))))
 }

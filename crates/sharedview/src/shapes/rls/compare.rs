@@ -62,7 +62,8 @@ pub async fn differences(
         }
     }
     let path = catalog::search_paths(&mut database, role).await?.remove(0);
-    let zone = catalog::other_zone(&mut database, role).await?.unwrap_or("UTC".into());
+    let default = database.default_zone().await?;
+    let zone = catalog::other_zone(&mut database, role, default).await?.unwrap_or("UTC".into());
     let mut found = Vec::new();
     for (user, claims) in arguments.claims.iter().enumerate() {
         // A setting that one user had would be empty for the next, and not NULL, so each gets a new connection.

@@ -115,7 +115,8 @@ async fn shape_of(
         }
         Err(error) => return Err(error),
     };
-    if may_use_zone && let Some(zone) = catalog::other_zone(&mut schema.database, role).await? {
+    let default = schema.catalog.zone.clone();
+    if may_use_zone && let Some(zone) = catalog::other_zone(&mut schema.database, role, default).await? {
         bail!(
             "its policies count days or local times in {zone}, and the engine's are in UTC: write its shape by hand"
         );
