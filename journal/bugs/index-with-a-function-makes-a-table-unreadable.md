@@ -17,7 +17,7 @@ We did not grant every schema that the owners may use, since a database with a s
 
 ## What is left
 
-Before Postgres 17, an index's function can name another without its schema. Reads have no search path, so they still fail for such a table. A search path would let whoever can create objects in it replace what the read itself calls.
+Reads still fail if a [name without a schema](#names-without-a-schema) is in a third schema, or in one where strangers may create objects, or in the function of extended statistics.
 They also fail if planning evaluates a function that `PUBLIC` may not execute, or if the installer may not grant the schema's use.
 
 ## Test
@@ -27,3 +27,11 @@ They also fail if planning evaluates a function that `PUBLIC` may not execute, o
 ## Second reading
 
 A wrapper whose body was `'"' || extensions.f($1) || '"'` still made its table unreadable, since all that lay between the two marks counted as one name. Now every word counts, and so does the text between any two marks. The test is `a_quotation_mark_in_a_function_hides_no_schema`.
+
+## Names without a schema
+
+Before Postgres 17, an index's function can name another without its schema. Reads have no search path, so every read of such a table failed.
+
+A search path for the read itself would let an extension's operator, or anybody's function, replace what the read calls. But Postgres keeps an index's expression once it has inlined the functions. So if planning fails, the reader first plans a query that calls nothing, with the table's schema and `public` as its path. It then plans the real one without them. A schema is left out if a role that lacks the owner's rights may create objects in it.
+
+Each read now asks whether the table has an index on a function, and one that has is planned twice. The test is `an_indexs_function_may_leave_out_the_schema_unless_strangers_can_create_there`. The SQL schema is 38.

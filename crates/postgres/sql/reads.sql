@@ -23,15 +23,27 @@
 -- The plan may then lack a partition that the snapshot sees. Its rows come from the log, since `check_partitions` has held the
 -- stream back at the first. But rows that merely move there from a default partition are no net change. That takes the
 -- default's lock, so the query is planned again once it has those of the `partitioned` table. That is NULL for a plain one.
+--
+-- If an index's function needs a search path, a query that calls nothing is planned under the one that `begin_read` has left.
+-- Postgres then keeps the index's expression for the real query, whose own names must mean what they do in pg_catalog.
 CREATE OR REPLACE FUNCTION @name@.read_part(query text, settings json, partitioned oid DEFAULT NULL)
 RETURNS SETOF record LANGUAGE plpgsql AS $$
 DECLARE
   fill refcursor := 'fill';
   defaults oid[] := '{}';
   locked oid[] := '{}';
+  source_and_path text[] := nullif(current_setting('@name@.source_and_path', true), '');
 BEGIN
   IF query IS NOT NULL THEN
     SET LOCAL cursor_tuple_fraction = 1;
+    IF source_and_path[2] IS NOT NULL THEN
+      BEGIN
+        EXECUTE 'EXPLAIN ' || query;
+      EXCEPTION WHEN syntax_error_or_access_rule_violation THEN
+        EXECUTE format('SELECT set_config(%L, %L, true); EXPLAIN SELECT FROM %s; SET LOCAL search_path = pg_catalog, pg_temp',
+          'search_path', source_and_path[2], source_and_path[1]::regclass);
+      END;
+    END IF;
     LOOP
       IF partitioned IS NOT NULL THEN
         defaults := ARRAY(SELECT partdefid FROM pg_partitioned_table WHERE partdefid <> 0 AND pg_partition_root(partrelid) = partitioned ORDER BY 1);
@@ -187,11 +199,28 @@ BEGIN
   RETURN (latest = previous + 1) IS NOT TRUE;
 END $$;
 
+-- The search path for the SQL functions of the table's indexes, whose bodies planning parses, or NULL if it has none. It leaves
+-- out a schema in which anybody who lacks the owner's rights may create objects, since those would run as the reader.
+CREATE OR REPLACE FUNCTION @name@.path_for_indexes(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  members oid[] := @name@.members(root);
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (members) AND CASE WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN
+      EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid = 'pg_proc'::regclass) END) THEN
+    RETURN NULL;
+  END IF;
+  RETURN (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY n.oid <> relnamespace) || ', pg_temp'
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace OR nspname = 'public'
+    WHERE c.oid = root AND NOT EXISTS (SELECT FROM pg_roles r WHERE rolname <> 'pg_database_owner'
+      AND has_schema_privilege(r.oid, n.oid, 'CREATE') AND NOT pg_has_role(r.oid, relowner, 'USAGE')));
+END $$;
+
 -- Checks the table before a read, and passes the read's query on.
 CREATE OR REPLACE FUNCTION @name@.begin_read(root oid, table_name text, statement text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   reader oid := (SELECT proowner FROM pg_proc WHERE oid = to_regproc('pg_temp.@name@_' || root));
   source text := format(' FROM %s t WHERE ', table_name);
+  is_lent bool;
 BEGIN
   PERFORM @name@.check_readable(root);
   -- Grants and owners may have changed since `isolate_reads`. On this error the engine calls that again.
@@ -199,7 +228,10 @@ BEGIN
     RAISE insufficient_privilege USING MESSAGE = format('the reader of %s has too many rights', root::regclass);
   END IF;
   IF to_regclass(table_name) IS DISTINCT FROM root THEN RAISE undefined_table; END IF;
-  IF starts_with(pg_get_userbyid(reader), 'sharedview_reader_') AND @name@.needs_narrow_bypass(root) THEN
+  is_lent := starts_with(pg_get_userbyid(reader), 'sharedview_reader_') AND @name@.needs_narrow_bypass(root);
+  PERFORM set_config('@name@.source_and_path',
+    ARRAY[CASE WHEN is_lent THEN 'pg_temp.@name@_lent' ELSE table_name END, @name@.path_for_indexes(root)]::text, true);
+  IF is_lent THEN
     PERFORM @name@.lend_rows(root);
     RETURN overlay(statement PLACING ' FROM (SELECT (whole).* FROM pg_temp.@name@_lent) t WHERE '
       FROM strpos(statement, source) FOR length(source));

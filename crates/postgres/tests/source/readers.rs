@@ -19,6 +19,7 @@ on_each_version!(
     an_engine_that_gives_its_table_away_stops_lending_its_rights,
     an_index_may_call_what_only_the_tables_owner_may,
     a_quotation_mark_in_a_function_hides_no_schema,
+    an_indexs_function_may_leave_out_the_schema_unless_strangers_can_create_there,
     the_databases_owner_needs_no_rights_for_public,
 );
 
@@ -249,6 +250,52 @@ async fn a_quotation_mark_in_a_function_hides_no_schema(options: PostgresOptions
         follower.join(table).await?;
         assert_eq!(follower.scan(table).await?, ["1"]);
     }
+    Ok(())
+}
+
+async fn an_indexs_function_may_leave_out_the_schema_unless_strangers_can_create_there(
+    options: PostgresOptions,
+) -> Result<()> {
+    let schema = "CREATE ROLE app; CREATE SCHEMA shop AUTHORIZATION app;
+        CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+        CREATE FUNCTION wrapper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public.twice($1)';
+        CREATE FUNCTION jsonb_build_object(text, text, text, int8, text, name[]) RETURNS jsonb LANGUAGE sql AS 'SELECT NULL::jsonb'";
+    let (postgres, mut follower) = start(options, schema).await?;
+    let tables = [
+        ("plain", "; CREATE INDEX ON plain (wrapper(id))"),
+        ("shop.partial", "; CREATE INDEX ON shop.partial (id) WHERE wrapper(id) > 0"),
+        ("deferred", "; CREATE INDEX ON deferred (wrapper(id))"),
+        (
+            "lent",
+            "; CREATE INDEX ON lent (wrapper(id)); ALTER TABLE lent ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY",
+        ),
+        (
+            "parted",
+            "PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parted DEFAULT; CREATE INDEX ON part (wrapper(id))",
+        ),
+        ("exposed", "; CREATE INDEX ON exposed (wrapper(id))"),
+    ];
+    for (table, rest) in tables {
+        let key = if table == "deferred" { "DEFERRABLE" } else { "" };
+        let create = format!(
+            "CREATE TABLE {table} (id int PRIMARY KEY {key}) {rest}; INSERT INTO {table} VALUES (1); ALTER TABLE {table} OWNER TO app"
+        );
+        postgres.execute(&create).await?;
+    }
+    // From Postgres 17 an index cannot be built with this body.
+    postgres
+        .execute("CREATE OR REPLACE FUNCTION wrapper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT twice($1)'")
+        .await?;
+    for (table, _) in &tables[..5] {
+        follower.join(table).await?;
+        for _ in 0..2 {
+            assert_eq!(follower.scan(table).await?, ["1"], "{table}");
+        }
+    }
+    postgres.execute("CREATE ROLE stranger; GRANT CREATE ON SCHEMA public TO stranger").await?;
+    follower.join("exposed").await?;
+    let error = follower.scan("exposed").await.unwrap_err();
+    assert!(format!("{error:#}").contains("twice(integer) does not exist"), "{error:#}");
     Ok(())
 }
 
