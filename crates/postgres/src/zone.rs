@@ -7,26 +7,7 @@ use crate::client::{Connection, answered};
 use crate::error::Result;
 use crate::session::SessionState;
 
-/// It runs each second. Tables with the same owner and grants have the same writers, so it asks about one of each kind.
-const SETTINGS: &str = "WITH of_all AS (
-    SELECT setrole, setdatabase, substr(setting, length('TimeZone=') + 1) AS zone
-    FROM pg_db_role_setting, unnest(setconfig) setting WHERE starts_with(setting, 'TimeZone=')
-      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))),
-  overrides AS (SELECT * FROM of_all WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))),
-  logged AS (SELECT oid, relowner, relacl, relnamespace FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence = 'p'),
-  kinds AS MATERIALIZED (SELECT min(oid) AS oid FROM logged GROUP BY relowner, relacl::text, relnamespace = 'pg_catalog'::regnamespace
-    UNION SELECT oid FROM logged JOIN pg_attribute ON attrelid = oid WHERE attacl IS NOT NULL)
-  SELECT json_build_object(
-    'of_role', (SELECT zone FROM overrides WHERE setrole <> 0 ORDER BY setdatabase DESC LIMIT 1),
-    'of_database', (SELECT zone FROM overrides WHERE setrole = 0 ORDER BY setdatabase DESC LIMIT 1),
-    'of_writers', ARRAY(SELECT json_build_object('zone', zone, 'role', quote_ident(rolname), 'database', quote_ident(current_database()))
-      FROM (SELECT DISTINCT ON (setrole) setrole, zone FROM of_all ORDER BY setrole, setdatabase DESC) own
-      JOIN pg_roles r ON r.oid = setrole
-      WHERE rolcanlogin AND has_database_privilege(setrole, current_database(), 'CONNECT')
-        AND EXISTS (SELECT FROM kinds WHERE has_any_column_privilege(setrole, kinds.oid, 'INSERT, UPDATE'))
-      ORDER BY setrole),
-    'of_session', (SELECT reset_val FROM pg_settings WHERE name = 'TimeZone'),
-    'is_superuser', (SELECT rolsuper FROM pg_roles WHERE rolname = current_user))";
+const SETTINGS: &str = include_str!("../sql/zones.sql");
 
 /// Whether the session began under a zone that `ALTER ROLE` or `ALTER DATABASE` had set. To see that, it puts that zone
 /// back until the end of the transaction.

@@ -86,3 +86,4 @@ mod unstreamed;
 mod upgrades;
 mod vacuums;
 mod withheld;
+mod zones;

@@ -206,8 +206,7 @@ async fn imported_policies_give_each_user_the_same_rows_and_drift_is_noticed() {
     let compare = || with_file(&postgres, shapes, &Vec::from_iter(command.iter().map(String::as_str)));
     let (succeeded, said) = compare();
     assert!(succeeded && !said.contains("none of the users"), "{said}");
-    let writer =
-        "CREATE ROLE clerk LOGIN; GRANT INSERT ON notes TO clerk; ALTER ROLE clerk SET timezone = 'JST-9'";
+    let writer = "CREATE ROLE clerk LOGIN; GRANT INSERT ON notes TO clerk; ALTER ROLE clerk SET timezone = 'Asia/Tokyo'";
     postgres.execute(writer).await.unwrap();
     let (succeeded, said) = compare();
     assert!(succeeded, "{said}");
