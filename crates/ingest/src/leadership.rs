@@ -37,6 +37,9 @@ const BROADCAST_TIMEOUT: Duration = Duration::from_secs(30);
 /// it lacks. A join does not keep its turn, since it may wait long for the application's transactions.
 const JOINS_PER_TURN: usize = 4;
 const JOIN_TURN: Duration = Duration::from_millis(20);
+/// Refused requests may have a table's unique keys read this many times in a row, and then once in each interval.
+const KEY_REVISIONS_AT_ONCE: u32 = 10;
+const KEY_REVISION_INTERVAL: Duration = Duration::from_secs(1);
 /// A join has nearly always come back through the stream after this long.
 const USUAL_JOIN_DELAY: Duration = Duration::from_millis(100);
 /// After this long without progress, the leader reports that it is not delivering.
@@ -77,6 +80,8 @@ pub struct Leadership {
     flush_through: watch::Sender<Position>,
     joins: SingleFlight<TableName, Result<Position, IngestError>>,
     key_revisions: SingleFlight<TableId, Result<Position, IngestError>>,
+    /// Each revision of a table's keys puts its time off by an interval.
+    keys_revised_until: Mutex<BTreeMap<TableId, Instant>>,
     joining: Semaphore,
     arrangings: SingleFlight<Vec<Arrangement>, Result<Position, IngestError>>,
     deletions: SingleFlight<(TableId, u64), Result<Option<Position>, IngestError>>,
@@ -107,6 +112,7 @@ impl Leadership {
             flush_through: watch::Sender::default(),
             joins: SingleFlight::default(),
             key_revisions: SingleFlight::default(),
+            keys_revised_until: Mutex::default(),
             joining: Semaphore::new(JOINS_PER_TURN),
             arrangings: SingleFlight::default(),
             deletions: SingleFlight::default(),
@@ -224,8 +230,20 @@ impl Leadership {
         self.joins.share(key, work).await?
     }
 
+    fn may_revise_keys(&self, table: TableId) -> bool {
+        let (mut times, now) = (self.keys_revised_until.lock(), Instant::now());
+        times.retain(|_, until| *until > now);
+        let until = times.entry(table).or_insert(now);
+        let may = *until + KEY_REVISION_INTERVAL <= now + KEY_REVISION_INTERVAL * KEY_REVISIONS_AT_ONCE;
+        *until += KEY_REVISION_INTERVAL * u32::from(may);
+        may
+    }
+
     /// Does not wait for the next round of [`Leadership::revise_statistics`], since unique keys decide what is refused.
     async fn revise_unique_keys(self: Arc<Self>, table: Arc<Table>) -> Result<Position, IngestError> {
+        if !self.may_revise_keys(table.id) {
+            return self.until(|_| true).await;
+        }
         let turn = self.joining.acquire().await;
         let mut revised = self.while_leading(self.revisions_of(&table).map(Ok)).await?;
         drop(turn);

@@ -295,3 +295,20 @@ async fn the_doctor_says_which_table_is_refused_for_want_of_a_reader() {
     })
     .await;
 }
+
+/// The leader looks for a new unique index when a refusal has these words, and a refusal quotes the filter.
+#[tokio::test]
+async fn refused_requests_have_a_table_described_only_about_once_a_second() {
+    let postgres =
+        Postgres::start_with(PostgresOptions::default().set("log_statement", "all")).await.unwrap();
+    postgres.execute(SCHEMA).await.unwrap();
+    let world = World::on(postgres, "postgres").await;
+    world.sync("later").await;
+    let descriptions = || world.postgres.log().matches(".describe($1)").count() as u64;
+    let (before, began) = (descriptions(), std::time::Instant::now());
+    for _ in 0..100 {
+        assert_eq!(world.shape("table=later&offset=-1&where=id+%3D+'several+rows'").await.status, 400);
+    }
+    let count = descriptions() - before;
+    assert!(count <= 40 + 2 * began.elapsed().as_secs(), "it was described {count} times");
+}
