@@ -30,4 +30,6 @@ We made each of two layouts by hand on Postgres 18, in a database that the engin
 - The table's owner can no longer run `DISABLE TRIGGER ALL`.
 - `pg_restore --clean` of a whole dump fails to drop the event triggers' functions.
 
-Triggers that call only built-in functions were not tried. They cannot write to the engine's tables with the installer's rights.
+**No trigger on the partitions.** We gave each partition a second publication, of truncations only, on Postgres 18. Read alone, it sends a partition's `TRUNCATE`. Read together with ours it sends nothing, since the table's root wins. So it would take a second slot, whose changes have no order with the first's.
+
+**No event trigger can be kept out of such a dump by ordinary means.** With one whose function was in the excluded schema, `pg_dump` wrote the trigger, and the restore failed. So `--exclude-schema` can be mended only by the two layouts above, or by giving up the event triggers, which keep the application's updates from failing.

@@ -4,5 +4,18 @@ A model's review of the engine's assumptions at `e2cbe868` found it, with [`assu
 
 - **How it shows.** On Postgres 18 without event triggers, a synced table that gains a virtual column refuses updates until the engine notices. A migration that adds one and then updates the table cannot commit.
 - **Cause.** No publication can publish a virtual column, and `REPLICA IDENTITY FULL` requires every column to be published.
-- **Why it is open.** Only an event trigger runs between the two statements, since Postgres tests the identity before it fires a table's triggers. The engine needs both the publication and whole old rows. So the only fix is to refuse all tables on 18 without event triggers, which would end support for running as the tables' owner. We judged this by reading, and built nothing.
+- **Why it is open.** Only an event trigger runs between the two statements, since Postgres tests the identity before it fires a table's triggers. The engine needs both the publication and whole old rows. So the only fix is to refuse all tables on 18 without event triggers, which would end support for running as the tables' owner.
 - **Remedy.** Have a superuser run `doctor --install-sql`, make the column `STORED`, or drop the table from the publication earlier in the migration.
+
+## What was tried
+
+We built each of these by hand on Postgres 18, as the table's owner, and ran an update. None went into the engine.
+
+| attempt | outcome |
+|---|---|
+| A `BEFORE UPDATE` trigger for the statement, which drops the table from the publication | The update fails before the trigger fires. |
+| A column list of all the present columns | Every update fails under `FULL`, even before the migration. |
+| An identity index that has the other columns in `INCLUDE` | Updates pass, but Postgres logs only the key, so the engine would lack the old rows. |
+| An empty partial index, whose predicate calls a function that is falsely marked `IMMUTABLE` and drops the table from the publication | **The migration commits,** since the planner evaluates the predicate before the identity is tested. |
+
+The last does more harm than the bug. Every synced table would get an index that names the engine's schema, and `pg_dump --table` then no longer restored without errors. Any `SELECT` would run DDL while it is planned: one in a read-only transaction failed. And building the index reads the whole table.
