@@ -1,6 +1,7 @@
 // Open bugs of the client. Each test states the right behaviour, and is expected to fail.
 
 import assert from "node:assert/strict"
+import { PROXY } from "./model/engine.js"
 import { knownStory } from "./model/story.js"
 
 knownStory("a query that keeps being refused for a passing reason loses its rows", /withdrawn/, async (world) => {
@@ -16,4 +17,16 @@ knownStory("a query that keeps being refused for a passing reason loses its rows
     }
   }
   assert.equal(query.status, "behind", "the rows have been withdrawn")
+})
+
+knownStory("a proxy's query outlasts a maintenance page that meets its first sync", /has ended/, async (world) => {
+  let isDown = true
+  const fetch = async (url: string, init: RequestInit) =>
+    isDown && url.startsWith(PROXY) ? new Response("<!doctype html>") : world.engine.fetch(url, init)
+  world.start({ fetch })
+  const query = world.open("mine", { isProxied: true })
+  await world.run()
+  isDown = false
+  await world.run(120_000)
+  assert(query.status === "live", "it has ended")
 })

@@ -740,3 +740,15 @@ for (const status of [401, 403]) {
     assert.equal(await refuseFor(world, 200, { status }), 0)
   })
 }
+
+story("a named shape outlasts a maintenance page that meets its first sync", async (world) => {
+  let isDown = true
+  const fetch = async (url: string, init: RequestInit) =>
+    isDown ? new Response("<!doctype html>") : world.engine.fetch(url, init)
+  world.start({ fetch })
+  const query = world.open("mine")
+  await world.run()
+  assert.equal(query.status, "error")
+  isDown = false
+  await world.agrees(60_000)
+})
