@@ -25,7 +25,7 @@ So can the first such change after the upgrade, or after the row has moved to an
 
 ## What is left
 
-An index that is switched off and on and then replaced, between two checks, still goes unnoticed, since no visible row leads to its versions.
+An index that is switched off and on and then replaced, between two checks of [one leader](undone-catalog-edit-leaves-wrong-rows.md#an-index-that-is-replaced-during-an-outage), still goes unnoticed, since no visible row leads to its versions.
 By reading, new versions also pass for old ones if Postgres removes every older version that the check knew, and gives the same places to the new.
 
 ## Tests

@@ -24,9 +24,15 @@ We did not put the index in the baseline. `CLUSTER` and `REINDEX CONCURRENTLY` f
 
 A check of a large schema also reads `pg_index`. A table's clients refetch if it is clustered on another index and then on its key again between two checks.
 
+## An index that is replaced during an outage
+
+A load with the index off, and then `REINDEX CONCURRENTLY`, still went unnoticed if the engine was down. No visible row leads to the old index's versions, so nothing tells this from the rebuild alone. A new leader therefore puts a table in doubt if the index of its key is another than at the last check (`doubt_replaced_key_indexes`, in version 38 of the SQL).
+
+The cost is that a harmless rebuild during an outage makes that table's clients refetch, or every client with `--poll-catalog` or after a promotion. One under a running leader is still free.
+
 ## What is left
 
-- An index that is switched off and on, and then replaced, all between two checks, goes unnoticed. That takes an engine that is down or behind. An expected failure in `undone_edits.rs` shows it.
+- The same goes unnoticed if the leader stays connected, but is so far behind that the load and the whole rebuild fall between two of its checks. To doubt every replaced index would make each `REINDEX CONCURRENTLY` a refetch.
 - If it is switched off and on between two checks, the clients refetch but the table is not scanned. A duplicate that is left in it is then served.
 - An output function that has privileges of its own is exempt, since a repeated `GRANT` writes its row too. So is one whose owner has changed, until the table's next migration.
 

@@ -376,6 +376,7 @@ BEGIN
   PERFORM @name@.await_former_leaders();
   -- A value beyond the WAL's end was set by restoring another server's dump.
   passed := (SELECT last_value FROM @name@.cleared WHERE is_called AND last_value <= @name@.head());
+  PERFORM @name@.doubt_replaced_key_indexes();
   PERFORM @name@.request_check(), @name@.write_watermark();
   RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8, 'cleared', passed, 'head', @name@.head(),
     'inferred', ARRAY(SELECT migration::json FROM @name@.inferred ORDER BY noted),

@@ -290,3 +290,14 @@ BEGIN
     IF is_unenforced THEN RETURN NEXT parent; END IF;
   END LOOP;
 END $$;
+
+-- For a new leader. An index that was replaced while nobody checked may have been switched off and on first, and no visible
+-- row leads to its versions.
+CREATE OR REPLACE FUNCTION @name@.doubt_replaced_key_indexes() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM @name@.put_in_doubt(w.root) FROM @name@.watched w JOIN @name@.followed ON member = w.root
+    WHERE object = w.root AND (premises IS NOT NULL OR row_versions IS NOT NULL) AND EXISTS (
+      WITH known AS MATERIALIZED (SELECT jsonb_object_keys(key_indexes)::oid),
+        present AS MATERIALIZED (SELECT key_index FROM @name@.enforcing_indexes(@name@.members(w.root)))
+      SELECT WHERE EXISTS (TABLE known EXCEPT TABLE present) AND EXISTS (TABLE present EXCEPT TABLE known));
+END $$;

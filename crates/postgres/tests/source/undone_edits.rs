@@ -127,18 +127,30 @@ async fn known_issue_a_mark_for_cluster_that_is_taken_back_costs_no_refetch() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the duplicate was passed on")]
-async fn known_issue_an_index_that_is_replaced_during_an_outage_hides_no_load_with_it_off() {
-    let news = async {
-        let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
-        let (postgres, mut follower) = start(PostgresOptions::default(), schema).await?;
-        follower.join("t").await?;
+async fn an_index_that_is_replaced_during_an_outage_hides_no_load_with_it_off() -> Result<()> {
+    futures::future::try_join_all(ROLES.map(load_and_rebuild)).await.map(drop)
+}
+
+async fn load_and_rebuild(role: Role) -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let tables = "SET ROLE app; CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE kept (id int PRIMARY KEY);
+        CREATE TABLE p (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE p1 PARTITION OF p DEFAULT;
+        INSERT INTO t VALUES (1, 1); INSERT INTO p VALUES (1, 1)";
+    let url = set_up(&postgres, role, tables).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    follower.join("kept").await?;
+    postgres.execute("REINDEX TABLE CONCURRENTLY kept").await?;
+    for (table, leaf) in [("t", "t"), ("p", "p1")] {
+        follower.join(table).await?;
+        follower.news().await?;
         follower.acknowledge(&postgres, follower.position).await?;
         let catalog = follower.catalog.clone();
         follower.stop(&postgres).await?;
-        postgres.execute(&undone_load("t")).await?;
-        postgres.execute("REINDEX TABLE CONCURRENTLY t").await?;
-        Follower::open(&postgres.url(), catalog).await?.news().await
-    };
-    assert_eq!(news.await.unwrap()[0], "left", "the duplicate was passed on");
+        postgres.execute(&undone_load(leaf)).await?;
+        postgres.execute(&format!("REINDEX TABLE CONCURRENTLY {leaf}")).await?;
+        follower = Follower::open(&url, catalog).await?;
+        assert_eq!(follower.news().await?[0], "left", "{role:?}, {table}: the duplicate was passed on");
+        assert!(follower.catalog.table_named(&name("kept")).is_some());
+    }
+    Ok(())
 }
