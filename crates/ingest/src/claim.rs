@@ -12,12 +12,15 @@ use std::path::{Path, PathBuf};
 
 use sv_ports::{Kinship, LogEnd, LogWriter, OpenedSource, Outage, Source, SourceServer, database_of};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::election::{KEEPALIVE_INTERVAL, StepDown};
 
 /// The addresses that this node has known for its database, newest first, one on each line.
 const ADDRESSES_FILE: &str = "addresses";
-const MAX_ADDRESSES: usize = 64;
+/// Likewise, hashes of the databases for which it has led or stood by.
+const DATABASES_FILE: &str = "databases";
+const MAX_REMEMBERED: usize = 64;
 /// The database or the server that this node has seen at work beside its own. It must outlast the process, which exits
 /// when it is refused, and may be restarted just as the log has no leader.
 const RIVAL_FILE: &str = "rival";
@@ -25,10 +28,14 @@ const RIVAL_FILE: &str = "rival";
 const UNKNOWN_ADDRESS: &str = "the log was written from a server at another address, of which this one may be a \
     copy. Fix: give a copy a --name of its own. If this server replaces that one, add that one's host to the end of \
     the database URL, or stop every ingest node and delete the JetStream stream <name>_log";
+const UNKNOWN_DATABASE: &str = "the log was written from another database at this address, which this node has never \
+    served. Fix: give each database a --name of its own. If this one replaces that one, stop every ingest node and \
+    delete the JetStream stream <name>_log";
 
 pub struct Claim {
     /// They include those of earlier runs, so that an operator can move the database by changing the URL.
     addresses: Vec<u64>,
+    databases: Vec<u64>,
     directory: Option<PathBuf>,
 }
 
@@ -53,18 +60,34 @@ fn replace_durably(path: &Path, text: &str) -> io::Result<()> {
     path.parent().map_or(Ok(()), sync)
 }
 
+fn database_hash(identity: &str) -> u64 {
+    xxh3_64(database_of(identity).as_bytes())
+}
+
 impl Claim {
     pub fn new(given: &[u64], directory: Option<&Path>) -> Claim {
-        let mut claim = Claim { addresses: Vec::new(), directory: directory.map(Path::to_owned) };
-        claim.addresses = claim.read(ADDRESSES_FILE).lines().filter_map(|line| line.parse().ok()).collect();
+        let directory = directory.map(Path::to_owned);
+        let mut claim = Claim { addresses: Vec::new(), databases: Vec::new(), directory };
+        [claim.addresses, claim.databases] = [ADDRESSES_FILE, DATABASES_FILE]
+            .map(|name| claim.read(name).lines().filter_map(|line| line.parse().ok()).collect());
         claim.add_addresses(given);
         claim
     }
 
     fn add_addresses(&mut self, newest: &[u64]) {
-        let older = self.addresses.iter().filter(|it| !newest.contains(it));
-        self.addresses = newest.iter().chain(older).take(MAX_ADDRESSES).copied().collect();
-        self.write(ADDRESSES_FILE, &String::from_iter(self.addresses.iter().map(|it| format!("{it}\n"))));
+        self.addresses = self.remember(ADDRESSES_FILE, newest, &self.addresses);
+    }
+
+    /// The node serves this database for the log, and so may follow whatever replaces it at the same address.
+    pub fn add_database(&mut self, identity: &str) {
+        self.databases = self.remember(DATABASES_FILE, &[database_hash(identity)], &self.databases);
+    }
+
+    fn remember(&self, name: &str, newest: &[u64], known: &[u64]) -> Vec<u64> {
+        let older = known.iter().filter(|it| !newest.contains(it));
+        let all = Vec::from_iter(newest.iter().chain(older).take(MAX_REMEMBERED).copied());
+        self.write(name, &String::from_iter(all.iter().map(|it| format!("{it}\n"))));
+        all
     }
 
     /// Ingesters may reach one server by different addresses. So one that stands by for the log's own server takes the
@@ -82,6 +105,7 @@ impl Claim {
         // A copy's nodes stand by for each other, so only one that has itself reached the log's server counts.
         if is_same_database && matches!(source.kinship(last), Kinship::SameAddress | Kinship::Replica) {
             self.add_addresses(&[addresses, former_addresses].concat());
+            self.add_database(&identity);
         }
         true
     }
@@ -150,7 +174,18 @@ impl Claim {
         let is_unknown = kinship == Kinship::Unknown;
         let is_rival = is_unknown && (is_rival_at_work || self.read(RIVAL_FILE) == rival);
         if !is_rival && !has_leader && (shares_address || !is_unknown) {
-            Ok(())
+            // One address can lead to two databases, as through a proxy on each machine. A new one is the operator's doing.
+            let is_logs = |it: &u64| tail.addresses.contains(it) || tail.former_addresses.contains(it);
+            let is_stranger = !is_same_database
+                && !tail.addresses.is_empty()
+                && source.addresses().iter().all(is_logs)
+                && !self.databases.contains(&database_hash(identity));
+            // It does not exit, since a fellow that has kept its disk may be about to lead.
+            if is_stranger {
+                Err(StepDown::Failed(Outage::Misconfigured(UNKNOWN_DATABASE.into())))
+            } else {
+                Ok(())
+            }
         } else if is_same_database && order == Ordering::Less {
             Err(old_primary(opened.server, *last))
         } else if is_rival || !is_same_database {

@@ -203,6 +203,7 @@ impl Election {
         let (tail, knowledge) = self.tail_or(remembered).await?;
         if !self.config.has_private_log {
             self.claim.check(&tail, &mut opened, &*self.source, &*self.log).await?;
+            self.claim.add_database(&opened.identity);
         }
         let keepalives = async {
             loop {

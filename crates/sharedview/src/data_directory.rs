@@ -98,7 +98,7 @@ fn first_stranger(directory: &Path) -> io::Result<Option<String>> {
             "spill" => fs::read_dir(entry.path()).is_ok_and(|mut files| files.next().is_none()),
             "offset-ages.json" | "offset-ages.new" | "shapes-in-force.json" | "shapes-in-force.new" => true,
             "shapes-given.json" | "shapes-given.new" => true,
-            "addresses" => has_only_lines(&entry.path(), |line| line.parse::<u64>().is_ok()),
+            "addresses" | "databases" => has_only_lines(&entry.path(), |line| line.parse::<u64>().is_ok()),
             "rival" => has_only_lines(&entry.path(), |line| {
                 line.starts_with("server ") || line.starts_with("database ")
             }),

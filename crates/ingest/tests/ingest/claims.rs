@@ -158,10 +158,46 @@ async fn a_standby_that_was_taken_out_of_the_url_before_its_promotion_is_a_copy(
 
 /// Each database is behind a proxy on its ingester's own machine, and production's ingester is being restarted.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the other database has taken the log")]
-async fn known_issue_another_database_at_the_same_address_takes_no_log_that_has_no_leader() {
-    let (world, leader, _reader) = production().await;
+async fn another_database_at_the_same_address_takes_no_log_that_has_no_leader() {
+    let ((world, leader, reader), directory) = (production().await, tempfile::tempdir().unwrap());
     let [.., other] = strangers(&world, PRODUCTION);
     drop(leader);
-    assert!(!comes_to_lead(&start(&world, &other, None)).await, "the other database has taken the log");
+    for directory in [None, Some(directory.path()), Some(directory.path())] {
+        assert!(
+            !comes_to_lead(&start(&world, &other, directory)).await,
+            "the other database has taken the log"
+        );
+    }
+    let _leader = world.ingester();
+    reader.transaction(world.database.commit([])).await;
+    assert_eq!(reader.epochs(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_is_replaced_in_place_is_followed_by_a_node_that_has_led_or_stood_by() {
+    for has_led in [true, false] {
+        let ((world, leader, _reader), directory) = (production().await, tempfile::tempdir().unwrap());
+        let leader = (!has_led).then_some(leader);
+        let node = start(&world, &world.database, Some(directory.path()));
+        assert_eq!(comes_to_lead(&node).await, has_led);
+        drop((node, leader));
+
+        let [.., replacement] = strangers(&world, PRODUCTION);
+        let with_new_disk = start(&world, &replacement, None);
+        assert!(!comes_to_lead(&with_new_disk).await);
+        let node = start(&world, &replacement, Some(directory.path()));
+        assert!(comes_to_lead(&node).await);
+        drop(node);
+        assert!(comes_to_lead(&with_new_disk).await);
+    }
+}
+
+/// To the ingester this is a restart of Postgres, after which any node must be able to lead.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy has taken the log")]
+async fn known_issue_a_physical_copy_at_the_same_address_takes_no_log_that_has_no_leader() {
+    let (world, leader, _reader) = production().await;
+    let [_, copy, ..] = strangers(&world, PRODUCTION);
+    drop(leader);
+    assert!(!comes_to_lead(&start(&world, &copy, None)).await, "the copy has taken the log");
 }
