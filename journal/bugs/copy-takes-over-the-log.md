@@ -39,7 +39,7 @@ We did not clear the mark instead, since that takes dropping the slot, which is 
 Two mistakes remain that no engine could tell from what an operator does on purpose. Each is, step for step, a procedure that must work, so an engine that refused the one would refuse the other:
 
 - A standby that streamed from production and copied the slot is promoted to serve as staging, and its ingester gets production's name. That is a failover in which nobody has stopped the old primary.
-- The other database is at the very same address, such as a proxy on `localhost`, and its node starts with no memory of a refusal while the log has no leader. That is a database replaced in place.
+- The other database is at the very same address, such as a proxy on `localhost`, and its node starts with no memory of a refusal while the log has no leader. That is a database replaced in place. [It is now refused](another-database-at-the-same-address-takes-the-log.md), unless it is a physical copy.
 
 A store or serve node has no database URL, so its `--name` is all that says which database it serves.
 

@@ -23,7 +23,7 @@ A node with a new data directory, whose URL has only the promoted standby, no lo
 
 ## What is left
 
-Two databases behind the very same address, such as a proxy on `localhost`, still look like one name that has moved. `known_issue_another_database_at_the_same_address_takes_no_log_that_has_no_leader` shows it. [A database that is replaced in place](copy-takes-over-the-log.md#fix), with its node on a new disk, gives the engine the same address, log and empty directory, and must take over. So no fix was built: it would need the operator to confirm each such restore.
+Two databases behind the very same address, such as a proxy on `localhost`, looked like one name that had moved. That has [an entry of its own](another-database-at-the-same-address-takes-the-log.md).
 
 ## Tests
 
