@@ -22,6 +22,8 @@ Only the writers say whether the page includes a write from an earlier visit or 
 
 No client can do better offline. Take a write that appends "!", and a page that shows "new!". Either the write is in it, or somebody else typed that title while the write was on its way. The page and the store are the same in both cases, and the right answers are "new!" and "new!!".
 
+`useWrites().pending` follows the client, and not the page. So for a moment it can list a write that the page includes, or lack a confirmed one whose guess the page still shows. We left that: it lists the unsettled writes (P54), and a sign-out erases by it.
+
 ## Tests
 
 In `clients/typescript/test/live/react.test.ts`: "a page shows a pending write at once, and never goes back" and "a page with the writers shows the guesses of just those earlier writes that it lacks". The same without the writers is an expected failure.
