@@ -16,9 +16,11 @@ We had feared that a leader of the last release would fail to record where ranks
 
 The sort keys of a window that is ordered by an enum still get a new name at any new label, so our client refetches it.
 
+We wrote the same change for windows, and took it back after reading its effects, without running it. The name comes from the plan's `format`, by which plans also share their encoded rows. A plan that is older than a label gives a row with it a key that says "refetch", and a newer plan of the same format would be handed that text from the cache of first syncs. The name needs a digest of its own, which edges would have to be sent.
+
 ## Tests
 
-`a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch`, in the protocol tests.
+`a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch`, in the protocol tests. `known_issue_a_label_at_the_end_of_an_enum_keeps_the_name_of_a_windows_sort_keys` is expected to fail.
 
 ## Second reading
 

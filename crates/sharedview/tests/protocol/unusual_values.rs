@@ -211,3 +211,34 @@ async fn a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch() {
         page = next;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "low has renamed the sort keys")]
+async fn known_issue_a_label_at_the_end_of_an_enum_keeps_the_name_of_a_windows_sort_keys() {
+    let sql = "CREATE TYPE severity AS ENUM ('medium'); CREATE TABLE alerts (id int PRIMARY KEY, severity severity);
+        CREATE INDEX ON alerts (severity, id); INSERT INTO alerts VALUES (1, 'medium')";
+    let world = World::new(sql, &[]).await;
+    let query = "table=alerts&order_by=severity&limit=10";
+    let sort_key = |page: &Page| page.messages()[0]["headers"]["sort_key"].as_str().unwrap().to_owned();
+    let mut page = world.shape(&format!("{query}&offset=-1")).await;
+    for (id, label, place) in [(2, "low", ""), (3, "least", ""), (4, "minor", "BEFORE 'least'")] {
+        world.sql(&format!("ALTER TYPE severity ADD VALUE '{label}' {place}")).await;
+        world.sql(&format!("INSERT INTO alerts VALUES ({id}, '{label}')")).await;
+        let answered = async || {
+            let next = world.poll(query, &page).await;
+            ensure!(next.status == 200 && next.text().contains(label), "{next:?}");
+            Ok(next)
+        };
+        let next = eventually("an answer", PATIENCE, answered).await.unwrap();
+        // Our client refetches if the name before the dot changes, as it must when ranks have moved.
+        let [old, new] = [&page, &next].map(sort_key);
+        let is_same = old.split('.').next() == new.split('.').next();
+        if place.is_empty() {
+            assert!(is_same, "{label} has renamed the sort keys");
+            assert!(old < new, "{old} and {new}");
+        } else {
+            assert!(!is_same, "{label} has moved ranks unseen");
+        }
+        page = next;
+    }
+}
