@@ -29,6 +29,8 @@ On a busy subscriber, queries with `now()` refetch after an outage of one to two
 
 A shorter outage can admit a row that was written up to two seconds after the last tick.
 
+We built an exact rule, which stops the clock at any replicated transaction that may have committed in a later second than the last tick. It also stopped the clock with no outage, under steady writes and quick changes of leader, so `leaders_agree_on_replicated_transactions_and_take_no_time_from_them` failed. That cannot be mended: a tick commits some time after its second begins, and the stream gives no local time for what is replicated before it. Ticking early would instead lift an embargo early. So there must be some allowance, and we kept two seconds.
+
 ## Tests
 
 The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. An expected failure there shows what is left. Real processes under steady replicated writes also sent no late row after a kill, a pause, and a crash of Postgres during either.

@@ -26,6 +26,8 @@ A primary with standbys gets one more query for each shared reading of the posit
 
 The old window remains if the old primary still counts the standby, as when the network between them is cut, if the standby had no slot and left before the session began, and if the new primary was never its standby. No engine can do better while it cannot reach the new primary, or while its resolver still gives the old address. So the manual still says to stop the old primary first.
 
+We built a version that connects afresh for every reading of the position. It closed the window in the test, and opened 41 connections for 40 new streams, each of which waited 50 ms longer. That breaks the promise that Postgres's load does not grow with clients, so it was not kept.
+
 ## Tests
 
 `no_new_stream_begins_on_a_primary_that_has_just_been_replaced` and `a_standby_that_left_before_the_session_began_may_have_been_promoted`, in `handovers.rs` of `postgres`. An expected failure there has a standby with no slot.

@@ -39,6 +39,12 @@ Such handles are 28 characters longer, and change with each token. Those of `e2c
 - A proxy's refusals never reach the engine, and without tickets nothing says how long its consent lasts. Treating every absence as a lapse would take exact resumes from all of Electric's users. A proxy closes the leak by asking for tickets, or by making the membership's id a part of the query. A refusal that is shorter than a ticket's lifetime is not noticed.
 - The rule compares the issuer's clock with Postgres's, with 5 s to spare. A token with no `iat` counts as just issued, and a backdated one is believed.
 
+### An attempt for proxies without tickets
+
+We built a version in which every request of a proxy counts as a ticket of 5 s. It closed the leak. But a client that the proxy had never refused got a 409 after 12 s away, because one row had been updated twice. It resumes exactly today.
+
+No rule can do better. The engine gets the same requests, at the same times, from a client that was asleep and from one that the proxy refused. The first is owed each change that it missed, and the second must not get them. Only the proxy knows which it is, and a ticket or the membership's id is how it says so.
+
 ## Tests
 
 [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs) has them, and the proxy with no tickets as an expected failure.

@@ -25,6 +25,8 @@ An operator no longer hears of such a row through a 400, and nothing logs it.
 - If only the engine fails, as on `0xff` or a date that is not in ISO form, Postgres might admit the row. Hiding it would be a wrong answer, so the 400 stays.
 - Leaving a failing row out of a subquery would admit more rows under `NOT IN`, so that stays a 400 too.
 
+We built a version that hides every row on which a named shape's filter fails. It removed both 400s, and gave a wrong answer: with the level `0x2`, Postgres returns the row and the engine returned none. The test that a failing subquery admits no rows failed too. So it was not kept. Reading `0xff` would mend one spelling. The class needs Postgres's own verdict on each such row, which we did not build.
+
 ## Tests
 
 [`hidden_rows.rs`](../../crates/sharedview/tests/protocol/attacks/hidden_rows.rs) has them, and the first of those cases as an expected failure.

@@ -1,0 +1,23 @@
+# A migration that swaps names opens a hidden column
+
+A model noted this while it fixed [other slips](../slips.md). It has no script.
+
+**It is still open.**
+
+## How it shows
+
+A named shape has `columns = "id,title"`. A migration renames `title` to `old_title`, and the hidden `notes` to `title`. Clients are sent the notes.
+
+## Cause
+
+A shape is text, and a name means the column that has it now.
+
+## Why no rule can fix it
+
+Those two statements are also the last step of the usual way to change a column's type: add a column, fill it, and give it the old name. The new column is hidden until then, its values may all differ, and the old one may be kept or take the other's name. So the file, the statements and the catalog can be the same whether the operator wants the column served or not. Any rule that refuses the one takes the shape away from every user in the other, in a migration that works today.
+
+A rule could still ask the operator to confirm each such migration. We did not build that. The engine follows a table only from its first query, so in the test it never sees the rename, and Postgres keeps no history of names. Each file would have to be bound to column numbers when it is first served, and those change in a dump.
+
+## Test
+
+`known_issue_a_shape_follows_names_that_a_migration_swaps`, in [`slips.rs`](../../crates/sharedview/tests/protocol/attacks/slips.rs).
