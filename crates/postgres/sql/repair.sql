@@ -2,13 +2,11 @@
 
 -- Our tables describe this database's own objects and log, so the rows of a dump are wrong in them. They are
 -- skipped, and the restore sees no error. A dump empties the search path, which the engine and its triggers never do.
--- So does a subscription's worker, whose updates and deletes would find the rows of a copy. The named shapes are let in,
--- since the deployment may be moving here.
+-- So does a subscription's worker. The named shapes are let in, since the deployment may be moving here.
 CREATE OR REPLACE FUNCTION @name@.skip_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF TG_TABLE_NAME = 'facts' THEN
     IF NEW.history = 'shapes' THEN RETURN NEW; END IF;
-    IF TG_OP = 'DELETE' AND OLD.history = 'shapes' THEN RETURN OLD; END IF;
   END IF;
   RETURN NULL;
 END $$;
@@ -18,7 +16,7 @@ DECLARE
   ours regclass;
 BEGIN
   FOR ours IN SELECT oid FROM pg_class WHERE relnamespace = '@name@'::regnamespace AND relkind = 'r' LOOP
-    EXECUTE format($s$CREATE OR REPLACE TRIGGER skip_restored_rows BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+    EXECUTE format($s$CREATE OR REPLACE TRIGGER skip_restored_rows BEFORE INSERT ON %s FOR EACH ROW
       WHEN (current_setting('search_path') = '') EXECUTE FUNCTION @name@.skip_row()$s$, ours);
     EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER skip_restored_rows', ours);
   END LOOP;
