@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::Abortable;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{coop, spawn_blocking, yield_now};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::rules::Access;
 use crate::config::Config;
@@ -31,6 +33,8 @@ const ACCEPTS_AT_ONCE: u64 = 16;
 /// A node that is so busy that this would be slower takes more at a time. Otherwise every connection in a full backlog
 /// would have been given up by its client before its turn, and the node would never gain another client.
 const ACCEPTS_PER_SECOND: f64 = 3000.0;
+/// Health checks wait in the backlog too, and a load balancer cuts off all the clients of a node that does not answer them.
+const LONGEST_TURN_OF_OTHERS: Duration = Duration::from_millis(100);
 /// How long responses that are under way get to finish.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
 const SHARES_INTERVAL: Duration = Duration::from_millis(250);
@@ -67,13 +71,17 @@ impl Server {
             self.api.leaving.store(true, Ordering::Relaxed);
             sleep(notice).await;
         };
+        // What another thread spawns waits behind all the deliveries that the engine has woken, and a health check must not.
+        // So this runs on a worker. It keeps its own pace.
+        let accepting = accept(self.listener, self.tls, self.api.clone(), free.clone(), callers.clone());
+        let accepting = AbortOnDropHandle::new(tokio::spawn(coop::unconstrained(accepting)));
         tokio::select! {
-            () = self.accept(&free, &callers) => {}
-            () = self.give_up_clients(&callers) => {}
+            () = give_up_clients(&self.api, &callers) => {}
             () = self.api.track_offset_ages() => {}
             () = notice => {}
         }
-        drop(self.listener);
+        accepting.abort();
+        _ = accepting.await;
         callers.drains.lock().drain(DRAIN_GROUPS);
         if timeout(DRAIN_TIME, free.acquire_many(descriptors as u32)).await.is_err() {
             tracing::warn!(
@@ -82,48 +90,62 @@ impl Server {
             );
         }
     }
+}
 
-    async fn give_up_clients(&self, callers: &Callers) {
-        loop {
-            sleep(SHARES_INTERVAL).await;
-            let shares = self.api.node.take_shares_to_drain();
-            metrics::counter!("sharedview_drained_shares_total").increment(shares as u64);
-            callers.drains.lock().drain(shares);
+async fn give_up_clients(api: &Api, callers: &Callers) {
+    loop {
+        sleep(SHARES_INTERVAL).await;
+        let shares = api.node.take_shares_to_drain();
+        metrics::counter!("sharedview_drained_shares_total").increment(shares as u64);
+        callers.drains.lock().drain(shares);
+    }
+}
+
+async fn accept(
+    listener: TcpListener,
+    tls: Option<Tls>,
+    api: Arc<Api>,
+    free: Arc<Semaphore>,
+    callers: Arc<Callers>,
+) {
+    let mut left = ACCEPTS_AT_ONCE;
+    loop {
+        if left == 0 {
+            let began = Instant::now();
+            let_others_run().await;
+            left = ACCEPTS_AT_ONCE.max((began.elapsed().as_secs_f64() * ACCEPTS_PER_SECOND) as u64);
+        }
+        left -= 1;
+        match listener.accept().await {
+            Ok((stream, from)) => {
+                let descriptor = make_room(&free, &callers).await;
+                let (caller, eviction) = callers.add(from.ip());
+                let (api, tls) = (api.clone(), tls.clone());
+                let connections = metrics::gauge!("sharedview_connections");
+                tokio::spawn(async move {
+                    connections.increment(1);
+                    // Errors are the client's own business. They are not logged, since they can hold a URL.
+                    _ = Abortable::new(connection::serve(&api, tls, stream, &caller), eviction).await;
+                    connections.decrement(1);
+                    drop((caller, descriptor));
+                });
+            }
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept connections");
+                sleep(ACCEPT_PAUSE).await;
+            }
         }
     }
+}
 
-    async fn accept(&self, free: &Arc<Semaphore>, callers: &Arc<Callers>) {
-        let mut left = ACCEPTS_AT_ONCE;
-        loop {
-            if left == 0 {
-                let began = Instant::now();
-                // A task that yields runs again only after every other that is ready, on whichever thread this loop is.
-                _ = tokio::spawn(tokio::task::yield_now()).await;
-                left = ACCEPTS_AT_ONCE.max((began.elapsed().as_secs_f64() * ACCEPTS_PER_SECOND) as u64);
-            }
-            left -= 1;
-            match self.listener.accept().await {
-                Ok((stream, from)) => {
-                    let descriptor = make_room(free, callers).await;
-                    let (caller, eviction) = callers.add(from.ip());
-                    let (api, tls) = (self.api.clone(), self.tls.clone());
-                    let connections = metrics::gauge!("sharedview_connections");
-                    tokio::spawn(async move {
-                        connections.increment(1);
-                        // Errors are the client's own business. They are not logged, since they can hold a URL.
-                        _ = Abortable::new(connection::serve(&api, tls, stream, &caller), eviction).await;
-                        connections.decrement(1);
-                        drop((caller, descriptor));
-                    });
-                }
-                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept connections");
-                    sleep(ACCEPT_PAUSE).await;
-                }
-            }
-        }
-    }
+async fn let_others_run() {
+    let behind_all = tokio::spawn(async {
+        // The first goes behind the tasks that other threads have woken, and the second behind this worker's own.
+        _ = spawn_blocking(|| ()).await;
+        yield_now().await;
+    });
+    _ = timeout(LONGEST_TURN_OF_OTHERS, behind_all).await;
 }
 
 /// Takes a descriptor for a new connection, from the oldest anonymous one if none is free.

@@ -1,5 +1,7 @@
 //! Clients that stall, crowd or linger, nodes that leave, and the other transports.
 
+mod starvation;
+
 use std::sync::Arc;
 
 use anyhow::ensure;
