@@ -19,7 +19,7 @@ async fn a_role_counts_however_it_may_write(options: PostgresOptions) -> Result<
         CREATE ROLE team; CREATE ROLE staff; GRANT team TO staff; GRANT INSERT ON t TO team;
         CREATE ROLE "Ann" LOGIN NOINHERIT; GRANT SELECT, DELETE ON t TO "Ann"; ALTER ROLE "Ann" SET timezone = 'JST-9'"#;
     postgres.execute(schema).await?;
-    let mut database = Describer::open(&source_config(&postgres.url())).await?;
+    let mut database = Describer::open(&source_config(postgres.url())).await?;
     for (give, take) in [
         (r#"GRANT staff TO "Ann""#, r#"REVOKE staff FROM "Ann""#),
         (r#"GRANT pg_write_all_data TO "Ann""#, r#"REVOKE pg_write_all_data FROM "Ann""#),
