@@ -51,3 +51,9 @@ The merge on another thread was only read.
 
 The limit of 32 KiB refuses sort columns that used to work, in 28 of the locales that ICU 72 lists. They include `el`, `fa`, `he`, `hi` and `vi`, but not the root or `en`.
 Two builds also [disagreed on a text with many runs](costly-constants-in-a-collation.md#two-builds), which was an older bug and has been fixed.
+
+## Without sort keys
+
+A window was charged for comparing a long text as if it had a key, also in a collation that has none, such as `el` or `vi`. So it applied a whole transaction in one turn. It is now charged for reading the text at each comparison, and pauses after each row. In `without_sort_keys_a_turn_places_only_about_one_long_text`, the most texts that one turn read fell from 4,713 to 22.
+
+The total work is the same, so such a window is still late itself. One row can still take a turn of some twenty comparisons of 32 KiB. The store's sorts are as they were.

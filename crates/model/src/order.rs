@@ -298,9 +298,10 @@ impl SortKey {
         self.1.is_some()
     }
 
-    /// What a library may take over its short texts in one comparison, in units of about a hash lookup.
+    /// What a library may take in one comparison over the texts that have no keys, in units of about a hash lookup.
     pub fn comparison_work(&self) -> usize {
-        self.collated_texts().filter(|it| it.long.is_none()).map(|it| 1 + it.text.len() / 2).sum()
+        let has_key = |it: &CollatedText| it.long.as_ref().is_some_and(|long| long.has_key(&it.order));
+        self.collated_texts().filter(|it| !has_key(it)).map(|it| 1 + it.text.len() / 2).sum()
     }
 
     /// Whether it has a long text in a collation. A comparison with such a key may first have to [prepare](Self::prepare) it.

@@ -145,20 +145,31 @@ fn text(random: &mut StdRng, bytes: usize) -> String {
     String::from_iter((0..8).map(|_| if random.random() { 'a' } else { 'A' })) + &"a".repeat(bytes)
 }
 
-fn check_the_reading_of_long_texts(has_keys: bool) {
+/// Returns the most texts that were read in one step, and their sum over all steps.
+fn write_long_texts(has_keys: bool) -> [usize; 2] {
     const BYTES: usize = 20_000;
     let (mut window, random) = (Window::follow(100, has_keys), &mut StdRng::seed_from_u64(1));
     for _ in 0..2 {
         window.write((0..300).map(|id| (id, ("1", text(random, BYTES)))).collect(), 100);
     }
     window.write((0..150).map(|id| (id, ("2", "!".repeat(5000)))).collect(), 100);
-    let [most, all] = [window.most_in_a_step, window.in_all_steps].map(|bytes| bytes / BYTES);
+    [window.most_in_a_step, window.in_all_steps].map(|bytes| bytes / BYTES)
+}
+
+fn check_the_reading_of_long_texts(has_keys: bool) {
+    let [most, all] = write_long_texts(has_keys);
     assert!(most <= 8 && all <= 3 * 600, "{most} texts were read in one step, and {all} in all");
 }
 
 #[test]
 fn a_turn_reads_only_a_few_long_texts_and_each_is_read_only_a_few_times() {
     check_the_reading_of_long_texts(true);
+}
+
+#[test]
+fn without_sort_keys_a_turn_places_only_about_one_long_text() {
+    let [most, _] = write_long_texts(false);
+    assert!(most <= 100, "{most} texts were read in one step");
 }
 
 /// A glibc whose tables the engine cannot read has no keys.

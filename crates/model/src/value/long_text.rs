@@ -61,6 +61,12 @@ impl LongText {
         if self.is_counted.swap(true, Relaxed) { text.len() / 256 } else { text.len() }
     }
 
+    /// Whether it has a key, or will get one. Otherwise each comparison reads the text.
+    pub fn has_key(&self, order: &TextOrder) -> bool {
+        let makes_keys = || order.collator().is_some_and(|collator| collator.sort_key("").is_some());
+        self.key.get().map_or_else(makes_keys, Option::is_some)
+    }
+
     /// Makes the key now, so that no comparison has to.
     pub fn prepare(&self, order: &TextOrder, text: &str) {
         order
