@@ -1,13 +1,9 @@
-# Commands fail on a subscriber that was prepared by the manual (open)
+# `shapes check` and `explain` failed on a prepared subscriber
 
-A model's review of the operator's tools at `a105ae6d` found this. Its script is [`runbooks/commands-fail-on-a-prepared-subscriber`](../../tests/known-issues/runbooks/commands-fail-on-a-prepared-subscriber.mjs).
+A model's test of the operator's tools at `a105ae6d` found it, with `runbooks/commands-fail-on-a-prepared-subscriber`.
 
-## How it shows
-
-The manual's query makes the engine's tables on a subscriber, with columns of `text`. There, `shapes check` and `explain` fail with "operator does not exist" for any table whose key is a unique index.
-
-## Cause
-
-`HAS_KEY_CHOICES`, in `describe.rs`, takes any table of that name for the engine's.
-
-Open.
+- **How it showed.** Where the manual's query had made stand-ins for the engine's tables, both commands failed with an error of Postgres for a table whose key is a unique index.
+- **Cause.** They read any `key_choices` in the engine's schema, and the stand-in's columns are text.
+- **Fix.** They also ask for a column's type, and otherwise go by the indexes alone.
+- **Cost.** None.
+- **Test.** `the_tables_made_for_a_subscriber_are_replaced_once_nothing_feeds_them`, in `grants.rs` of `postgres`.

@@ -23,9 +23,11 @@ const DESCRIBE: &str = "SELECT coalesce((
     WHERE nspname = $1::text AND lower(relname) = $2::text))))";
 
 /// Whether the engine's `key_choices` can be read. Reading a relation can run its owner's code, so that role must have our rights.
+/// A subscriber may have only a stand-in, whose columns are text.
 const HAS_KEY_CHOICES: &str = "SELECT to_json(count(*) > 0) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname = '@name@' AND relname = 'key_choices' AND has_schema_privilege(n.oid, 'USAGE') AND has_table_privilege(c.oid, 'SELECT')
-      AND pg_has_role(relowner, current_user, 'USAGE') AND pg_has_role(nspowner, current_user, 'USAGE')";
+      AND pg_has_role(relowner, current_user, 'USAGE') AND pg_has_role(nspowner, current_user, 'USAGE')
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'relation' AND atttypid = 'oid'::regtype)";
 const NO_KEY_CHOICES: &str = "(SELECT * FROM json_to_recordset('[]')
     none_yet(rank int, relation oid, key_numbers int2[], schema_name name, table_name name, key_names name[]))";
 

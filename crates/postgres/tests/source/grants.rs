@@ -78,6 +78,12 @@ async fn the_tables_made_for_a_subscriber_are_replaced_once_nothing_feeds_them(
     let documented = blocks.find_map(|block| block.strip_prefix("sql\n-- On the publisher:")).unwrap();
     let stand_ins: String = old.connect().await?.query_one(documented, &[]).await?.get(0);
     new.execute(&format!("{TABLES}; {stand_ins}")).await?;
+    new.execute("CREATE TABLE labels (name text NOT NULL UNIQUE)").await?;
+    let labels = sv_postgres::Describer::open(&Config::new(new.url()))
+        .await?
+        .table(&crate::follower::name("labels"))
+        .await?;
+    assert_eq!(labels.primary_key, [0]);
     old.execute("CREATE PUBLICATION moving FOR ALL TABLES").await?;
     new.execute(&format!(
         "CREATE SUBSCRIPTION moving CONNECTION '{}' PUBLICATION moving WITH (copy_data = false)",
