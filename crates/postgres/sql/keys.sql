@@ -243,21 +243,20 @@ END $$;
 -- In a root's own row, its `enforcing_indexes` at the last check, each with the places of its row and of older versions nearby.
 ALTER TABLE @name@.watched ADD IF NOT EXISTS key_indexes jsonb;
 
--- Whether one of these rows of pg_index, whose flags have changed, may have been switched off and on as well. That leaves two more
--- versions, as in column_versions.sql. If Postgres has removed one of the `others`, a new version may have the place of any.
-CREATE OR REPLACE FUNCTION @name@.has_hidden_index_version(rewritten jsonb) RETURNS bool LANGUAGE plpgsql AS $$
+-- The tables of those of these rows of pg_index, whose flags have changed, that may have been switched off and on as well. That
+-- leaves two more versions, as in column_versions.sql. If Postgres has removed one of the `others`, a new version may have the
+-- place of any. It searches the whole catalog, so a check calls it once for all its tables.
+CREATE OR REPLACE FUNCTION @name@.with_hidden_index_versions(rewritten jsonb) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   pages tid[] := @name@.all_pages('pg_index');
-  index_rows tid[] := ARRAY(SELECT visible FROM jsonb_to_recordset(rewritten) known(visible tid));
 BEGIN
-  IF pages IS NULL OR EXISTS (WITH replaced AS MATERIALIZED (SELECT latest, array_agg(place) AS places
-        FROM @name@.catalog_versions('pg_index', pages) WHERE place <> latest GROUP BY latest)
-      SELECT FROM jsonb_to_recordset(rewritten) known(visible tid, place tid, others tid[]) JOIN replaced ON latest = visible
-        WHERE cardinality(array_remove(places, place)) - CASE WHEN others <@ places THEN cardinality(others) ELSE 0 END >= 2) THEN
-    RETURN true;
-  END IF;
+  RETURN QUERY WITH replaced AS MATERIALIZED (SELECT latest, array_agg(place) AS places
+      FROM @name@.catalog_versions('pg_index', pages) WHERE place <> latest GROUP BY latest)
+    SELECT root FROM jsonb_to_recordset(rewritten) known(root oid, visible tid, place tid, others tid[]) JOIN replaced ON latest = visible
+      WHERE cardinality(array_remove(places, place)) - CASE WHEN others <@ places THEN cardinality(others) ELSE 0 END >= 2;
   -- If a row has been written again meanwhile, its versions have led elsewhere.
-  RETURN EXISTS (SELECT FROM unnest(index_rows) visible WHERE currtid2('pg_catalog.pg_index', visible) <> visible);
+  RETURN QUERY SELECT root FROM jsonb_to_recordset(rewritten) known(root oid, visible tid)
+    WHERE pages IS NULL OR currtid2('pg_catalog.pg_index', visible) <> visible;
 END $$;
 
 -- For the check. Returns those of the tables whose key may have gone unenforced since the last one: an index is off, or was, or
@@ -267,7 +266,8 @@ DECLARE
   parent oid;
   earlier jsonb;
   is_unenforced bool;
-  rewritten jsonb;
+  rewritten jsonb[];
+  all_rewritten jsonb[] := '{}';
 BEGIN
   FOREACH parent IN ARRAY roots LOOP
     -- The concatenation decompresses the value once, and not for each partition.
@@ -284,11 +284,13 @@ BEGIN
       ), unchecked AS (
         INSERT INTO @name@.unchecked_writes SELECT relation, pg_current_xact_id() FROM now WHERE NOT is_on)
     SELECT bool_or(NOT is_on OR NOT (old ->> 0)::bool OR old ->> 1 = flags AND old ->> 2 <> made::text),
-        jsonb_agg(jsonb_build_object('visible', visible, 'place', old -> 3, 'others', old -> 4)) FILTER (WHERE old ->> 1 <> flags)
+        array_agg(jsonb_build_object('root', parent, 'visible', visible, 'place', old -> 3, 'others', old -> 4)) FILTER (WHERE old ->> 1 <> flags)
       INTO is_unenforced, rewritten FROM now;
-    IF rewritten IS NOT NULL AND is_unenforced IS NOT TRUE THEN is_unenforced := @name@.has_hidden_index_version(rewritten); END IF;
-    IF is_unenforced THEN RETURN NEXT parent; END IF;
+    IF is_unenforced THEN RETURN NEXT parent; ELSIF rewritten IS NOT NULL THEN all_rewritten := all_rewritten || rewritten; END IF;
   END LOOP;
+  IF all_rewritten <> '{}' THEN
+    RETURN QUERY SELECT DISTINCT * FROM @name@.with_hidden_index_versions(to_jsonb(all_rewritten));
+  END IF;
 END $$;
 
 -- For a new leader. An index that was replaced while nobody checked may have been switched off and on first, and no visible

@@ -9,6 +9,7 @@ use crate::follower::{Follower, ROLES, Role, is_end_of_history, name, set_up, st
 on_each_version!(
     no_duplicate_is_passed_on_while_a_primary_keys_index_is_off,
     a_first_mark_for_cluster_hides_no_load_with_the_index_off,
+    a_check_searches_the_indexes_once_for_all_the_tables_that_were_clustered,
     an_output_function_that_is_put_back_is_noticed
 );
 
@@ -59,6 +60,35 @@ async fn load_in_bulk(options: PostgresOptions, role: Role) -> Result<()> {
 
 async fn a_first_mark_for_cluster_hides_no_load_with_the_index_off(options: PostgresOptions) -> Result<()> {
     futures::future::try_join_all(ROLES.map(|role| load_and_cluster(options.clone(), role))).await.map(drop)
+}
+
+async fn a_check_searches_the_indexes_once_for_all_the_tables_that_were_clustered(
+    options: PostgresOptions,
+) -> Result<()> {
+    let tables = ["a", "b", "loaded", "d"];
+    let schema = tables.map(|table| format!("CREATE TABLE {table} (id int PRIMARY KEY);")).concat();
+    let (postgres, mut follower) = start(options.set("autovacuum", "off"), &schema).await?;
+    follower.join_all(&postgres, &tables).await?;
+    follower.rechecked(&postgres).await?;
+    follower.stop(&postgres).await?;
+    let check = "SELECT string_agg(root::regclass::text, ' ') FROM sharedview.find_unenforced_keys(ARRAY(SELECT member FROM sharedview.followed)) root";
+    postgres.execute(check).await?;
+    for is_ready in [false, true] {
+        postgres
+            .execute(&format!(
+                "UPDATE pg_index SET indisready = {is_ready} WHERE indrelid = 'loaded'::regclass"
+            ))
+            .await?;
+    }
+    for table in tables {
+        postgres.execute(&format!("ALTER TABLE {table} CLUSTER ON {table}_pkey")).await?;
+    }
+    let checker = postgres.connect().await?;
+    checker.batch_execute("BEGIN; SET LOCAL track_functions = 'all'").await?;
+    assert_eq!(checker.query_one(check, &[]).await?.get::<_, Option<&str>>(0), Some("loaded"));
+    let searches = "SELECT calls FROM pg_stat_xact_user_functions WHERE funcname = 'all_pages'";
+    assert_eq!(checker.query_one(searches, &[]).await?.get::<_, i64>(0), 1);
+    Ok(())
 }
 
 async fn load_and_cluster(options: PostgresOptions, role: Role) -> Result<()> {
