@@ -21,3 +21,7 @@ Such a peer has no say. The node is unreached if some peer has failed to call it
 ## Cost
 
 None.
+
+## Second reading
+
+Another model read the change, and found no fault. A peer that this node cannot call counts as one that has failed to call it, as it did before. So a node whose only peers are a dead one and a new one doubts itself until the new one hears of it, which normally takes less than the 3 s that it tolerates.
