@@ -20,4 +20,4 @@ The first old node to restart logged the new file as hearsay against its former 
 
 ## Second reading
 
-A second model read the fix, ran its test and the scripts about canaries, and found no leak. From reading only: hearsay for a file that its fellows once replaced is now ordered by date alone. So it is lost if the leaving node's clock is behind by more than the time since their last change.
+A second model read the fix, ran its test and the scripts about canaries, and found no leak. A test showed that [it covered only a cluster's first file](rollback-after-a-canary-is-still-refused.md). From reading only: hearsay for a file that its fellows once replaced is now ordered by date alone. So it is lost if the leaving node's clock is behind by more than the time since their last change.

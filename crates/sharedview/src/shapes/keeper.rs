@@ -474,7 +474,14 @@ impl Keeper {
             let (mut version, is_first) =
                 (new.replacing(&old, given.number), old.version.text == new.version.text);
             let is_request = occasion == Occasion::Request;
-            let overruled = if is_request { self.in_force.hearsay() } else { Vec::new() };
+            // A node that has come back from the hearsay's own file says that it is no longer meant.
+            let is_taken_back = |it: &ShapesVersion| {
+                is_first
+                    && it.number <= given.number
+                    && self.former().is_some_and(|left| left.text == it.text)
+            };
+            let mut overruled = self.in_force.hearsay();
+            overruled.retain(|it| is_request || is_taken_back(it));
             for hearsay in &overruled {
                 version.number = version.number.max(hearsay.number);
                 if hearsay.is_for_same_nodes(&old.version) {
@@ -485,8 +492,8 @@ impl Keeper {
             version.is_deliberate = is_request || goes_back;
             if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
                 // A request is logged even if it changes nothing, since an earlier one may still be on its way.
-                let is_news = old.version.number < given.number || !overruled.is_empty();
-                if is_request && is_news && catalog.lacks_shapes(&version) {
+                let is_news = is_request && old.version.number < given.number || !overruled.is_empty();
+                if is_news && catalog.lacks_shapes(&version) {
                     ingest.change_shapes(version).await?;
                     continue;
                 }

@@ -155,6 +155,31 @@ async fn a_restart_takes_back_a_file_that_a_canary_had_first() -> Result<()> {
 }
 
 #[tokio::test]
+async fn restarts_go_back_and_forth_between_a_canarys_file_and_one_that_had_replaced_another() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let (first, new) = (format!("# The first{LOOSE}"), format!("pool = 'customers'{}", tight()));
+    let mut nodes = [container(&cluster, &first).await?, container(&cluster, &first).await?];
+    change(&nodes[0].1, &nodes[0].0, LOOSE)?;
+    fs::write(&nodes[1].0, LOOSE)?;
+    let _canary = container(&cluster, &new).await?;
+    let is_own = |shapes| format!("\"own\":{}", serde_json::json!(sv_model::FileId::of(shapes)));
+    let mut former = LOOSE;
+    for (shapes, expected) in [(&*new, &[1][..]), (LOOSE, &[1, 2]), (&*new, &[1])] {
+        for (_, node) in &nodes {
+            recorded(node, &is_own(former)).await?;
+        }
+        for (file, node) in &mut nodes {
+            node.stop().await?;
+            fs::write(&*file, shapes)?;
+            node.restart().await?;
+            assert_eq!(first_rows(node).await?, expected);
+        }
+        former = shapes;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_doubt() -> Result<()> {
     for new in [format!("# New{}", tight()), tight()] {
         let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
