@@ -99,8 +99,11 @@ impl Handle {
         (shape, best): (&Shape, Subscription),
         position: Position,
     ) -> Result<Subscription, Refusal> {
-        let identity = Identity { query: best.identity().query, ..self.identity };
-        if (best.identity(), best.incarnation()) != (identity, self.incarnation) {
+        // Whether the smaller window's rows are still good is for its next admission to say.
+        if best.history() != self.history() {
+            return Err(Refusal::overtaken());
+        }
+        if best.identity() != (Identity { query: best.identity().query, ..self.identity }) {
             return Err(Refusal::Refetch("shape_changed"));
         }
         let best_paths = best.paths();

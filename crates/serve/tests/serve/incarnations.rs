@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::poll;
 use sv_model::Incarnation;
-use sv_serve::{Config, Refusal};
+use sv_serve::{Config, Received, Refusal, Resumption, admit};
 use tokio::time::sleep;
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, put, visible_to};
@@ -40,6 +40,27 @@ async fn clients_that_come_back_after_a_promotion_need_no_reads() {
         assert_eq!((chunk.events.len(), chunk.current), (2, true));
     }
     assert_eq!(world.0.lock().reads, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_is_growing_is_admitted_again_and_keeps_its_rows() {
+    let world = kestrel();
+    let at = world.commit([put(TASKS, 70, 7, 1)]);
+    let serve = world.serve(Config::default()).await;
+    let [smaller, larger] = [1, 5].map(|n| shape("tasks", &format!("assignee = 1 ORDER BY id LIMIT {n}")));
+    let admitted = async |received, handle| {
+        let client = Resumption { received, handle, expired_handle: None };
+        admit(&serve, &smaller, &client, |_, handle| async move { Ok(handle) }).await.unwrap()
+    };
+    let former = admitted(Received::Nothing, None).await;
+
+    world.0.lock().begin_incarnation(NEXT);
+    world.commit([put(TASKS, 71, 7, 1)]);
+    sleep(SECOND).await;
+    let best = serve.subscribe(&larger).await.unwrap();
+    assert_eq!(former.grow_into(&serve, (&larger, best.clone()), at).await.err(), Some(Refusal::overtaken()));
+    let renewed = admitted(Received::Through(at), Some(former)).await;
+    assert_eq!(renewed.grow_into(&serve, (&larger, best), at).await.err(), None);
 }
 
 #[tokio::test(start_paused = true)]
