@@ -135,7 +135,8 @@ impl Admission {
                         let may_leap =
                             can_leap && handle.seal.is_some_and(|seal| seal.first_sync != FirstSync::Over);
                         let (node, from) = ((&self.serve, subscription), (holder.stream(handle), offset));
-                        let crossing = self.crossings.cross(node, from, lapse, may_leap).await?;
+                        let user = handle.seal.unwrap_or_default().user;
+                        let crossing = self.crossings.cross(node, from, (user, lapse), may_leap).await?;
                         Ok((holder.seal_across(handle, offset, &crossing), crossing.leap))
                     })
                     .await?

@@ -19,6 +19,7 @@ use sv_query::Plan;
 use sv_serve::{Candidate, Chunk, Event, Operation, Refusal, Relation, Serve, Subscription};
 use tokio::time::Instant;
 
+use super::crossing_memory::{CrossingMemory, Reservation};
 use super::term::{Lapse, StreamId};
 
 pub const LAPSED: Refusal = Refusal::Refetch("access_lapsed");
@@ -28,6 +29,12 @@ const MOST_ROWS: usize = 50_000;
 const MOST_LEAP_BYTES: usize = 16 << 20;
 /// What a leap needs for each row, besides its text.
 const ROW_OVERHEAD_BYTES: usize = 160;
+/// The table of that many rows' first changes is no larger than this, even while it grows.
+const MOST_TABLE_BYTES: usize = 2 << 20;
+/// A leap's events and their messages take about this many times the memory of its reading.
+const LEAP_FACTOR: usize = 3;
+/// Any request may have a reading of this size without a [`Reservation`].
+const SMALL_BYTES: usize = 64 << 10;
 /// A reading that has taken less time than this is simply done again.
 const WORTH_KEEPING: Duration = Duration::from_millis(100);
 const KEPT_BYTES: u64 = 64 << 20;
@@ -52,12 +59,16 @@ struct Task {
     may_leap: bool,
 }
 
-/// The readings that no request is working on.
-pub struct Crossings(Mutex<Cache<Task, Reading, ByBytes>>);
+pub struct Crossings {
+    /// The readings that no request is working on.
+    kept: Mutex<Cache<Task, Reading, ByBytes>>,
+    memory: CrossingMemory,
+}
 
 impl Default for Crossings {
     fn default() -> Crossings {
-        Crossings(Mutex::new(Cache::with_weighter(KEPT_READINGS, KEPT_BYTES, ByBytes)))
+        let kept = Mutex::new(Cache::with_weighter(KEPT_READINGS, KEPT_BYTES, ByBytes));
+        Crossings { kept, memory: CrossingMemory::default() }
     }
 }
 
@@ -67,7 +78,7 @@ impl Crossings {
         &self,
         (serve, subscription): (&Serve, &Subscription),
         (stream, offset): (StreamId, Position),
-        lapse: Lapse,
+        (user, lapse): (u64, Lapse),
         may_leap: bool,
     ) -> Result<Crossing, Refusal> {
         let (identity, incarnation) = (subscription.identity(), subscription.incarnation());
@@ -76,10 +87,14 @@ impl Crossings {
         let task =
             Task { stream, version: identity.version, incarnation, offset, from: lapse.from, may_leap };
         let new = || Reading { through: offset, net: may_leap.then(Net::default), ..Reading::default() };
-        let reading = self.0.lock().remove(&task).map_or_else(new, |(_, reading)| reading);
+        let most = MOST_TABLE_BYTES + if may_leap { LEAP_FACTOR * MOST_LEAP_BYTES } else { 0 };
+        let mut room = Room { memory: &self.memory, user, most, reservation: None };
+        let kept_bytes = self.kept.lock().peek(&task).map_or(0, Reading::bytes);
+        room.grow_to(kept_bytes).await?;
+        let reading = self.kept.lock().remove(&task).map_or_else(new, |(_, reading)| reading);
         let mut work = Work { crossings: self, task, reading, began: Instant::now() };
         let (reading, head) = (&mut work.reading, subscription.head());
-        reading.advance(subscription, lapse, head).await?;
+        reading.advance(subscription, lapse, head, &mut room).await?;
         // The subscription of an epoch that has ended gives its beginning as its head.
         if serve.epoch() != Some(identity.epoch) {
             return Err(Refusal::overtaken());
@@ -90,6 +105,9 @@ impl Crossings {
             Some(net) => Some(Chunk { events: net.events(end), through: Some(end), current: end >= head }),
             None => return Err(LAPSED),
         };
+        if let Some((leap, reservation)) = leap.as_ref().zip(room.reservation) {
+            self.memory.exchange(reservation, user, &leap.events, most.min(LEAP_FACTOR * reading.bytes()));
+        }
         Ok(Crossing { end, leap })
     }
 }
@@ -105,6 +123,23 @@ async fn seconds_at(subscription: &Subscription, position: Position) -> Result<u
     Ok((micros / 1_000_000).clamp(0, u32::MAX.into()) as u32)
 }
 
+/// The memory of one request's reading. It reserves all that it may need at once, so that none waits while holding much.
+struct Room<'a> {
+    memory: &'a CrossingMemory,
+    user: u64,
+    most: usize,
+    reservation: Option<Reservation>,
+}
+
+impl Room<'_> {
+    async fn grow_to(&mut self, bytes: usize) -> Result<(), Refusal> {
+        if bytes > SMALL_BYTES && self.reservation.is_none() {
+            self.reservation = Some(self.memory.reserve(self.user, self.most).await?);
+        }
+        Ok(())
+    }
+}
+
 /// A reading in the hands of a request, which gives it back however that ends.
 struct Work<'a> {
     crossings: &'a Crossings,
@@ -117,7 +152,7 @@ impl Drop for Work<'_> {
     fn drop(&mut self) {
         self.reading.spent += self.began.elapsed();
         if self.reading.spent >= WORTH_KEEPING {
-            self.crossings.0.lock().insert(self.task, std::mem::take(&mut self.reading));
+            self.crossings.kept.lock().insert(self.task, std::mem::take(&mut self.reading));
         }
     }
 }
@@ -138,6 +173,11 @@ struct Reading {
 }
 
 impl Reading {
+    fn bytes(&self) -> usize {
+        let changes = self.first_changes.capacity() * size_of::<(u64, Position)>();
+        changes + self.net.as_ref().map_or(0, |net| net.bytes)
+    }
+
     fn would_leak(&self, lapse: Lapse) -> bool {
         self.repeated_at.is_some_and(|time| time < lapse.to)
     }
@@ -148,6 +188,7 @@ impl Reading {
         subscription: &Subscription,
         lapse: Lapse,
         head: Position,
+        room: &mut Room<'_>,
     ) -> Result<(), Refusal> {
         let mut feed = subscription.follow(self.through);
         while self.net.is_some() || !self.would_leak(lapse) {
@@ -160,6 +201,9 @@ impl Reading {
             for events in chunk.events.chunk_by(|a, b| a.candidate.position == b.candidate.position) {
                 let time = seconds_at(subscription, events[0].candidate.position).await?;
                 for event in events {
+                    let rows = [&event.candidate.before, &event.candidate.after].into_iter().flatten();
+                    let copied = rows.filter(|_| self.net.is_some()).map(|row| row.encoded().len());
+                    room.grow_to(self.bytes() + copied.sum::<usize>()).await?;
                     self.take(subscription.plan(), event, (time >= lapse.from).then_some(time));
                 }
             }
@@ -239,7 +283,6 @@ struct ByBytes;
 
 impl Weighter<Task, Reading> for ByBytes {
     fn weight(&self, _: &Task, reading: &Reading) -> u64 {
-        let changes = reading.first_changes.capacity() * size_of::<(u64, Position)>();
-        (size_of::<(Task, Reading)>() + changes + reading.net.as_ref().map_or(0, |net| net.bytes)) as u64
+        (size_of::<(Task, Reading)>() + reading.bytes()) as u64
     }
 }

@@ -3,6 +3,7 @@
 pub mod cipher;
 mod claims;
 pub mod crossing;
+mod crossing_memory;
 pub mod error;
 pub mod gate;
 pub mod holder;

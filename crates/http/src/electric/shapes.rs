@@ -247,7 +247,12 @@ impl Shapes {
                     leap.current && !self.serve.is_source_past(end) || continuation.mode == Mode::LongPoll;
                 let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
                 let body = Box::pin(changes_through(end, up_to_date, leap, subscription.follow(end), framer));
-                (Offset::Through(end), up_to_date, body.await?)
+                // Other leaps may be waiting for its memory.
+                (
+                    Offset::Through(end),
+                    up_to_date,
+                    body.await?.until_idle(Instant::now() + self.page_timeout, self.page_timeout),
+                )
             }
             Offset::Through(after) => {
                 let answer =

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::future::join_all;
 use jsonwebtoken::get_current_timestamp;
 use serde_json::{Value, json};
 use sv_testbed::eventually;
@@ -245,6 +246,44 @@ async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
             assert_eq!(returned.get(&back).await.status, 409);
         }
     }
+}
+
+/// Each net change is larger than a socket's buffers, so the node holds it while its client does not read.
+#[tokio::test]
+async fn one_user_holds_few_large_net_changes_at_once() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY, "--page-bytes", "64KiB"]).await;
+    let add = |ids| format!("INSERT INTO docs SELECT n, repeat('x', 10000) FROM generate_series({ids}) n");
+    world.sql(&add("10, 30")).await;
+    let member = |user: &str, lifetime| {
+        let now = get_current_timestamp();
+        let claims = json!({ "sub": user, "org": "acme", "iat": now, "exp": now + lifetime });
+        bearer(&world, &signed(KEY.as_bytes(), claims))
+    };
+    let begin = async |user, lifetime| {
+        let first = member(user, lifetime).get("/v1/shapes/docs?offset=-1").await;
+        let (position, _) = first.header("electric-offset").split_once('_').unwrap();
+        format!("/v1/shapes/docs?handle={}&offset={position}_0", first.header("electric-handle"))
+    };
+    begin("early", 3600).await;
+    let paths = [begin("greedy", LIFETIME).await, begin("other", LIFETIME).await];
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    world.sql(&add("100, 1500")).await;
+
+    let [greedy, other] = ["greedy", "other"].map(|user| member(user, 3600));
+    let leap = async |client: &Client, path| {
+        let attempt = async || {
+            let response = client.open("GET", path, "").await;
+            ensure!(response.status() == 200, "{response:?}");
+            Ok(response)
+        };
+        eventually("a net change", PATIENCE, attempt).await.unwrap()
+    };
+    let unread = leap(&greedy, &paths[0]).await;
+    let further = join_all([(); 4].map(|()| greedy.open("GET", &paths[0], ""))).await;
+    assert_eq!(Vec::from_iter(further.iter().map(|it| it.status().as_u16())), [503; 4]);
+    leap(&other, &paths[1]).await;
+    drop(unread);
+    leap(&greedy, &paths[0]).await;
 }
 
 /// A program that never asks for a live response must not be netted for ever. One that goes live next may have been slow.
