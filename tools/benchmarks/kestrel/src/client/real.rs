@@ -40,6 +40,16 @@ struct Line {
     rows: Vec<Vec<String>>,
 }
 
+impl Line {
+    fn position(&self) -> Result<u64> {
+        // On an event stream, white space follows the digits.
+        self.position
+            .trim_end()
+            .parse()
+            .with_context(|| format!("a real client's position, {:?}", self.position))
+    }
+}
+
 impl RealClients {
     pub fn start(
         node: SocketAddr,
@@ -97,10 +107,21 @@ impl RealClients {
                 cells
             };
             let rows = Digest::of_rows(line.rows.iter().map(cells));
-            let state = Claim::state(self.subscriptions[line.index], line.position.parse()?, rows);
+            let state = Claim::state(self.subscriptions[line.index], line.position()?, rows);
             outcome.claims.push(Claim { complete: line.last, ..state });
             outcome.lost -= u64::from(line.last);
         }
         Ok(outcome)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_position_from_an_event_stream_is_read_without_its_witness() {
+        let line: Line = serde_json::from_str(r#"{"position":"13 \t\t "}"#).unwrap();
+        assert_eq!(line.position().unwrap(), 13);
     }
 }
