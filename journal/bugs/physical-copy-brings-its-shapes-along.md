@@ -20,8 +20,8 @@ If a deployment loses its log and changes its database's address at once, a node
 
 ## What is left
 
-A copy at the very same address, such as `localhost` on another machine, still passes for the original. With no log, its leader gets exactly the answers that the original's would after a restore, where the versions must come back. Versions that no leader of this build has kept yet have no address.
+A copy at the very same address, such as `localhost` on another machine, still passes for the original. A node that starts on it refuses the shapes that differ, but one that runs through the refresh takes them. Its leader finds the same identity and address as it would after a restore of its own database, where the versions must come back. Versions that no leader of this build has kept yet have no address.
 
 ## Test
 
-`a_physical_copy_at_another_address_does_not_bring_its_shapes_into_force`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
+`a_physical_copy_at_another_address_does_not_bring_its_shapes_into_force`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs). An expected failure there shows what is left.

@@ -25,8 +25,8 @@ On a subscriber where `now()` is in use, after a restart of Postgres or two chan
 
 ## What is left
 
-From reading only: a node that is ahead of the successor still goes by the old time up to the limit. That covers an outage only if Postgres also crashed, or if the failed leader stalled and broadcast once more before it died.
+A node that is ahead of the successor still goes by the old time up to the limit. That covers an outage only if Postgres also crashed, or if the failed leader stalled and broadcast once more before it died.
 
 ## Tests
 
-`a_crash_and_a_publishers_slow_clock_hide_no_lapse` and `a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row`, in [`subscribers.rs`](../../crates/ingest/tests/ingest/subscribers.rs). Both were expected failures.
+`a_crash_and_a_publishers_slow_clock_hide_no_lapse` and `a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row`, in [`subscribers.rs`](../../crates/ingest/tests/ingest/subscribers.rs). Both were expected failures. A new one there has a crash as well as a node that is ahead.

@@ -293,7 +293,7 @@ async fn the_clock_goes_on_after_a_failover_within_a_replicated_transaction() {
 }
 
 /// The reader has heard more from the last leader than its successor has. Returns a row that came late in the outage too.
-async fn fail_over_behind_the_reader() -> (World, Arc<Ingester>, Reader, Position) {
+async fn fail_over_behind_the_reader(crashes: bool) -> (World, Arc<Ingester>, Reader, Position) {
     let (world, leader, reader) = World::running(config()).await;
     reader.reach(use_clock(&world, &*leader).await).await;
     let standby = world.ingester();
@@ -304,6 +304,9 @@ async fn fail_over_behind_the_reader() -> (World, Arc<Ingester>, Reader, Positio
     drop(leader);
     sleep(seconds(5)).await;
     let late = world.database.apply(seconds(10_006), [write("", "2 late")]);
+    if crashes {
+        world.database.set(|state| (state.broadcast_limit, state.recorder) = (state.head, None));
+    }
     world.memory.medium().electing = false;
     world.resume(3);
     reader.reach(world.database.commit([])).await;
@@ -311,14 +314,22 @@ async fn fail_over_behind_the_reader() -> (World, Arc<Ingester>, Reader, Positio
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the clock is stale")]
+async fn known_issue_a_reader_that_is_past_where_the_clock_stops_is_told_although_the_source_crashes() {
+    let (_world, _leader, reader, late) = fail_over_behind_the_reader(true).await;
+    let catalog = reader.transaction(late).await.catalog;
+    assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_that_is_past_where_the_clock_stops_is_not_left_with_a_frozen_one() {
-    let (_world, _leader, reader, _) = fail_over_behind_the_reader().await;
+    let (_world, _leader, reader, _) = fail_over_behind_the_reader(false).await;
     assert_no_frozen_clock(&reader).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row() {
-    let (_world, _leader, reader, late) = fail_over_behind_the_reader().await;
+    let (_world, _leader, reader, late) = fail_over_behind_the_reader(false).await;
     let catalog = reader.transaction(late).await.catalog;
     assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
 }

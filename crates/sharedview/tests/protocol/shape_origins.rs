@@ -7,7 +7,7 @@ use sv_testbed::{Engine, Postgres, eventually};
 
 use crate::TASKS;
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, refuses, tight, warns};
+use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, warns};
 use crate::shape_deploys::{cluster, container, drop_slots, first_rows, serves};
 use crate::shape_instructions::{recorded, single, successor};
 
@@ -256,6 +256,41 @@ async fn a_physical_copy_at_another_address_does_not_bring_its_shapes_into_force
         engine.stop().await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "the original's shapes are served")]
+async fn known_issue_a_running_node_takes_the_shapes_of_a_physical_copy_at_its_originals_address() {
+    let rows_after_refresh = async {
+        let original = Postgres::start().await?;
+        original.execute(TASKS).await?;
+        let name = sv_testbed::Proxy::start(original.port())?;
+        let start = async |shapes: String| {
+            let (file, flags) = file_of(&shapes)?;
+            let url = Postgres::url_of_ports(&[name.port()]);
+            let engine = Engine::start_with(flags.flag("--database-url", url)).await?;
+            recorded(&engine, "database").await.map(|()| (file, engine))
+        };
+        let copy = async || {
+            let copy = original.standby(sv_testbed::free_port()?, &[]).await?;
+            copy.promote().await.map(|_| copy)
+        };
+        let mut first = copy().await?;
+        start(of_revision(2, LOOSE)).await?.1.stop().await?;
+        let second = copy().await?;
+        second.execute("INSERT INTO tasks VALUES (3, 1, 'refreshed')").await?;
+        name.redirect(first.port());
+        let (_file, engine) = start(of_revision(1, &tight())).await?;
+        first.stop().await;
+        name.redirect(second.port());
+        eventually("the refresh", PATIENCE, async || {
+            anyhow::ensure!(rows(&engine, "kept").await?.contains(&3));
+            Ok(())
+        })
+        .await?;
+        anyhow::Ok(rows(&engine, "mine").await.unwrap_or_default())
+    };
+    assert!(!rows_after_refresh.await.unwrap().contains(&2), "the original's shapes are served");
 }
 
 #[tokio::test]
