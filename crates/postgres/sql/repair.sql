@@ -2,11 +2,13 @@
 
 -- Our tables describe this database's own objects and log, so the rows of a dump are wrong in them. They are
 -- skipped, and the restore sees no error. A dump empties the search path, which the engine and its triggers never do.
--- So does a subscription's worker. The named shapes are let in, since the deployment may be moving here.
+-- So does a subscription's worker, whose updates and deletes would find the rows of a copy. The named shapes are let in,
+-- since the deployment may be moving here.
 CREATE OR REPLACE FUNCTION @name@.skip_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF TG_TABLE_NAME = 'facts' THEN
     IF NEW.history = 'shapes' THEN RETURN NEW; END IF;
+    IF TG_OP = 'DELETE' AND OLD.history = 'shapes' THEN RETURN OLD; END IF;
   END IF;
   RETURN NULL;
 END $$;
@@ -16,11 +18,25 @@ DECLARE
   ours regclass;
 BEGIN
   FOR ours IN SELECT oid FROM pg_class WHERE relnamespace = '@name@'::regnamespace AND relkind = 'r' LOOP
-    EXECUTE format($s$CREATE OR REPLACE TRIGGER skip_restored_rows BEFORE INSERT ON %s FOR EACH ROW
-      WHEN (current_setting('search_path') = '') EXECUTE FUNCTION @name@.skip_row()$s$, ours);
+    EXECUTE format($s$CREATE OR REPLACE TRIGGER skip_restored_rows BEFORE INSERT OR DELETE %s ON %s FOR EACH ROW
+      WHEN (current_setting('search_path') = '') EXECUTE FUNCTION @name@.skip_row()$s$,
+      CASE WHEN ours <> '@name@.followed'::regclass THEN 'OR UPDATE' END, ours);
     EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER skip_restored_rows', ours);
   END LOOP;
 END $$;
+
+-- Any trigger before an update makes Postgres lock the row. In `followed` that lock would stay in the new row's `xmax`, which
+-- an old snapshot takes for a newer row. So there the update is undone afterwards.
+CREATE OR REPLACE FUNCTION @name@.undo_update() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  EXECUTE (SELECT format('UPDATE @name@.followed SET (%s) = ROW(($1).*) WHERE member = $2', string_agg(quote_ident(attname), ', ' ORDER BY attnum))
+    FROM pg_attribute WHERE attrelid = TG_RELID AND attnum > 0 AND NOT attisdropped) USING OLD, NEW.member;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE TRIGGER undo_replicated_updates AFTER UPDATE ON @name@.followed FOR EACH ROW
+  WHEN (current_setting('search_path') = '') EXECUTE FUNCTION @name@.undo_update();
+ALTER TABLE @name@.followed ENABLE ALWAYS TRIGGER undo_replicated_updates;
 
 CREATE OR REPLACE FUNCTION @name@.damage(OUT problem text, OUT remedy text) RETURNS SETOF record LANGUAGE plpgsql AS $$
 BEGIN

@@ -15,6 +15,7 @@ on_each_version!(
     a_later_subscription_gets_that_identity_back,
     a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it,
     a_subscriber_that_began_from_a_full_dump_goes_on,
+    a_publishers_engine_changes_none_of_a_subscribers_records_but_the_shapes,
     columns_with_no_equality_become_text_and_the_history_goes_on,
 );
 
@@ -196,6 +197,39 @@ async fn a_subscriber_that_began_from_a_full_dump_goes_on(options: PostgresOptio
         let compare = format!("SELECT 1 FROM (TABLE {0} UNION TABLE {0}) rows", table.get::<_, &str>(0));
         client.execute(&compare, &[]).await?;
     }
+    Ok(())
+}
+
+/// A copy has its publisher's rows in the engine's tables, where an engine of its own may rely on them.
+async fn a_publishers_engine_changes_none_of_a_subscribers_records_but_the_shapes(
+    options: PostgresOptions,
+) -> Result<()> {
+    let ((publisher, mut follower), subscriber) =
+        tokio::try_join!(start(dumpable(options.clone()), TABLE), Postgres::start_with(options))?;
+    follower.join("t").await?;
+    follower.news().await?;
+    follower.stop(&publisher).await?;
+    let rows = "INSERT INTO sharedview.facts VALUES ('times', '{}'), ('shapes', '[]'); CREATE PUBLICATION everything FOR ALL TABLES";
+    publisher.execute(rows).await?;
+    let copy = format!("pg_dump --no-privileges --no-owner | psql -p {}", subscriber.port());
+    assert_eq!(publisher.shell(&copy).await?, [""; 0]);
+    let subscribe = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", publisher.url());
+    subscriber.execute(&format!("{subscribe} WITH (copy_data = false)")).await?;
+    let client = subscriber.connect().await?;
+    let records = async || {
+        let sql = "SELECT ARRAY(SELECT f::text FROM sharedview.followed f UNION ALL SELECT w::text FROM sharedview.watched w
+            UNION ALL SELECT history FROM sharedview.facts ORDER BY 1)";
+        anyhow::Ok(client.query_one(sql, &[]).await?.get::<_, Vec<String>>(0))
+    };
+    let mut expected = records().await?;
+    expected.retain(|it| it != "shapes");
+    assert!(expected.len() > 2, "{expected:?}");
+
+    let changes = "UPDATE sharedview.followed SET premises = NULL; DELETE FROM sharedview.watched;
+        DELETE FROM sharedview.facts; INSERT INTO t VALUES (1)";
+    publisher.execute(changes).await?;
+    until(&subscriber, "SELECT EXISTS (TABLE t)").await?;
+    assert_eq!(records().await?, expected);
     Ok(())
 }
 
