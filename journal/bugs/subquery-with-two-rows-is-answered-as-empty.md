@@ -24,11 +24,11 @@ Such a query makes one more lookup in memory for each page of a first sync, and 
 
 ## Correlated subqueries
 
-A query that was open when its index was dropped went on for good, and so did every new client that shared its subscription. It is now planned again when a table that such a subquery reads loses a unique key, and is refused if that was its own. Other open queries with such a subquery on that table reconnect once, and keep their rows.
+An event stream or a channel that was open when its index was dropped went on for good. It is now planned again when a table that such a subquery reads loses a unique key, and is refused if that was its own. Other open queries with such a subquery on that table reconnect once, and keep their rows.
 
 The cost is that such a query now ends even if no duplicate is ever written, as a new one always did. To replace the index, make the new one first.
 
-The test is `an_open_query_with_a_correlated_scalar_subquery_ends_when_its_key_is_no_longer_unique` in the protocol tests.
+The test is `an_open_stream_with_a_correlated_scalar_subquery_ends_when_its_key_is_no_longer_unique` in the protocol tests.
 
 ## What is left
 
