@@ -22,7 +22,12 @@ These aggregates refetch once at the upgrade. Like windows, they need the collat
 
 ## What is left
 
-`known_issue_groups_are_ordered_or_refused_where_the_node_lacks_their_collation` shows the order of code points. The groups and their totals are right. A node cannot make the keys without the library, and Postgres has no function that gives them. That leaves the refusal, which was weighed again and not made, for the reason above.
+`known_issue_groups_are_ordered_or_refused_where_the_node_lacks_their_collation` shows the order of code points. The groups and their totals are right. A node cannot make the keys without the library, and Postgres has no function that gives them. Both other answers were built, and run on a node whose library differs from the database's:
+
+- **A refusal** passes that test. But a plain `group_by` of a text column then gets a 400 on every such node, as is common with managed Postgres, although SQL promises it no order. Every count by status that `e2cbe868` served there would stop.
+- **The engine's Unicode order** is right for plain words, and still wrong for labels such as `in progress`, `inbox` and `_under`. It would replace a rule that the manual states with one that only looks like Postgres's.
+
+Neither was kept.
 
 ## Second reading
 
