@@ -14,7 +14,7 @@ The check of the catalog did not read a primary key's row of `pg_index`. With ev
 ## Fix
 
 The check now remembers the index that enforces the key in each table and partition. The table is in doubt, and its clients refetch, if that index is off, was off, or has a new row that says the same as the old.
-A table does not join while the index is off. One that was seen so is scanned for duplicates before it joins again, and the scan reads the table itself, since the index may lack rows.
+A table does not join while the index is off. One that has been in doubt for its index is scanned for duplicates whenever it joins again, and the scan reads the table itself, since the index may lack rows.
 
 A baseline now has the version of each output function's row, so a change that no trigger announced makes every client refetch, as any other does.
 
@@ -32,8 +32,7 @@ The cost is that a harmless rebuild during an outage makes that table's clients 
 
 ## What is left
 
-- The same goes unnoticed if the leader stays connected, but is so far behind that the load and the whole rebuild fall between two of its checks. To doubt every replaced index would make each `REINDEX CONCURRENTLY` a refetch.
-- If it is switched off and on between two checks, the clients refetch but the table is not scanned. A duplicate that is left in it is then served.
+- The same goes unnoticed if the leader stays connected, but is so far behind that the load and the whole rebuild fall between two of its checks. To doubt every replaced index would make each `REINDEX CONCURRENTLY` a refetch. An expected failure in `undone_edits.rs` shows it.
 - An output function that has privileges of its own is exempt, since a repeated `GRANT` writes its row too. So is one whose owner has changed, until the table's next migration.
 
 ## Tests

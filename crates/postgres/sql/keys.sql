@@ -260,12 +260,13 @@ BEGIN
 END $$;
 
 -- For the check. Returns those of the tables whose key may have gone unenforced since the last one: an index is off, or was, or
--- its row has been written more often than its flags explain. A table that is seen with an index off is scanned at its next join.
+-- its row has been written more often than its flags explain. Such a table is scanned at its next join.
 CREATE OR REPLACE FUNCTION @name@.find_unenforced_keys(roots oid[]) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   parent oid;
   earlier jsonb;
   is_unenforced bool;
+  doubted oid[] := '{}';
   rewritten jsonb[];
   all_rewritten jsonb[] := '{}';
 BEGIN
@@ -280,17 +281,19 @@ BEGIN
       ), remembered AS (
         UPDATE @name@.watched SET key_indexes = (SELECT jsonb_object_agg(key_index, CASE WHEN is_known THEN old
             ELSE jsonb_build_array(is_on, flags, made::text, visible, others -> visible::text) END) FROM now, replaced)
-          WHERE root = parent AND object = parent
-      ), unchecked AS (
-        INSERT INTO @name@.unchecked_writes SELECT relation, pg_current_xact_id() FROM now WHERE NOT is_on)
+          WHERE root = parent AND object = parent)
     SELECT bool_or(NOT is_on OR NOT (old ->> 0)::bool OR old ->> 1 = flags AND old ->> 2 <> made::text),
         array_agg(jsonb_build_object('root', parent, 'visible', visible, 'place', old -> 3, 'others', old -> 4)) FILTER (WHERE old ->> 1 <> flags)
       INTO is_unenforced, rewritten FROM now;
-    IF is_unenforced THEN RETURN NEXT parent; ELSIF rewritten IS NOT NULL THEN all_rewritten := all_rewritten || rewritten; END IF;
+    IF is_unenforced THEN doubted := doubted || parent; ELSIF rewritten IS NOT NULL THEN all_rewritten := all_rewritten || rewritten; END IF;
   END LOOP;
   IF all_rewritten <> '{}' THEN
-    RETURN QUERY SELECT DISTINCT * FROM @name@.with_hidden_index_versions(to_jsonb(all_rewritten));
+    doubted := doubted || ARRAY(SELECT DISTINCT * FROM @name@.with_hidden_index_versions(to_jsonb(all_rewritten)));
   END IF;
+  FOREACH parent IN ARRAY doubted LOOP
+    INSERT INTO @name@.unchecked_writes SELECT unnest(@name@.members(parent)), pg_current_xact_id();
+    RETURN NEXT parent;
+  END LOOP;
 END $$;
 
 -- For a new leader. An index that was replaced while nobody checked may have been switched off and on first, and no visible

@@ -184,3 +184,36 @@ async fn load_and_rebuild(role: Role) -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_duplicate_that_is_left_by_a_load_between_two_checks_is_found() -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
+    let (postgres, mut follower) = start(PostgresOptions::default(), schema).await?;
+    follower.join("t").await?;
+    follower.news().await?;
+    postgres
+        .execute(&format!("{}; INSERT INTO t VALUES (1, 2); {}", switch("t", false), switch("t", true)))
+        .await?;
+    assert_eq!(follower.news().await?[0], "left");
+    let refusal = follower.opened.session.join(name("t")).await.expect_err("the duplicate is served");
+    assert!(refusal.to_string().contains("two rows with one primary key"), "{refusal}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the duplicate was passed on")]
+async fn known_issue_an_index_that_is_replaced_while_the_check_is_held_up_hides_no_load_with_it_off() {
+    let news = async {
+        let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
+        let (postgres, mut follower) = start(PostgresOptions::default(), schema).await?;
+        follower.join("t").await?;
+        follower.news().await?;
+        let obstacle = postgres.connect().await?;
+        obstacle.batch_execute("BEGIN; LOCK sharedview.judged IN EXCLUSIVE MODE").await?;
+        postgres.execute(&undone_load("t")).await?;
+        postgres.execute("REINDEX TABLE CONCURRENTLY t").await?;
+        obstacle.batch_execute("COMMIT").await?;
+        follower.news().await
+    };
+    assert_eq!(news.await.unwrap()[0], "left", "the duplicate was passed on");
+}
