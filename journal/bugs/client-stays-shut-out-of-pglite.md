@@ -31,3 +31,7 @@ The expected failure asked for that within a second of the later client's close.
 ## Tests
 
 In `clients/typescript/test/pglite.test.ts`: "a client takes the store back…" and the test after it. In `saving.test.ts`: "a client takes its store back from a later one that has closed", and its three fellows.
+
+## Second reading
+
+Another model checked the new tests. They allow 40 s where the expected failure allowed 1 s, but nothing promises a time, and a client cannot tell a closed rival from an open one at a single look. They also check the saved rows, and three cases in which the store must not be taken.

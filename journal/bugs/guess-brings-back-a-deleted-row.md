@@ -21,3 +21,7 @@ If no query covers the row's new place, or its group has other rows, the client 
 ## Test
 
 In `clients/typescript/test/live/guesses.test.ts`: the end of "a row that one write takes out of every query is still guessed by the next, unless it is gone".
+
+## Second reading
+
+Another model added an expected failure for the limit: "an undo does not show a row that was deleted after it left every query".

@@ -39,3 +39,7 @@ A draft sent Knex's `BEGIN` unchanged in the second run, because `RegExp(pattern
 ## Tests
 
 In `clients/typescript/test/live/guesses.test.ts`: "a handler's ROLLBACK neither undoes another of its transactions in silence, nor hides why it gave up", and the three tests after it.
+
+## Second reading
+
+A handler of `e2cbe868` was not allowed to end a transaction and could not change its level, so none that worked is run twice or retried. Another model found that [a second run got changed arguments](second-run-gets-changed-arguments.md), and that [a local setting outlasted a `COMMIT`](set-local-outlasts-a-handlers-commit.md). "A handler can go on after it rolls back a transaction that has waited" is expected to fail.

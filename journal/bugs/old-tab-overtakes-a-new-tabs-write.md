@@ -27,3 +27,7 @@ Each record of writes costs one more transaction of the store to save, and one m
 In `clients/typescript/test/outbox.test.ts`: "a tab of the build of format 1 is told to wait for each write of format 2", and the test after it. We also ran the real client of `e2cbe868` as a tab of the model, with and without `user`, and with the new tab closed or open. The order was always 1, 2, 3, 4. With that client starting later, it was 4, 1, 2, 3 before the copy was saved, and 1, 2, 3, 4 afterwards.
 
 The new calls of the store changed what each seed of `writes.test.ts` does. In seed 43, its judge then rejected a right guess: it expected none while the guess's shape had no rows, although the client has since learnt to remember that shape's table. It now takes all the guesses or none in that state.
+
+## Second reading
+
+Another model read the copies against the code of `e2cbe868`, and found no crash that loses or repeats a write. By reading only, one can be lost if the store refuses its copy and takes the next one's, and the app cancels that after a rollback. That build never removes a copy, so after a rollback it reports a refused one at each start. The change to the judge drops only its demand that a right guess be missing. The stall after a rollback has an expected failure in `outbox.test.ts`, which reads the copy and does not run that build.

@@ -57,8 +57,12 @@ export async function applyWrite(
   const ignore = () => {}
   database.on("error", ignore)
 
-  async function transact(reason: string | undefined, level?: string): Promise<void> {
-    await database.query(level ? `BEGIN ISOLATION LEVEL ${level}` : "BEGIN")
+  async function transact(
+    reason: string | undefined,
+    given: unknown,
+    again?: { level: string; usual: string },
+  ): Promise<void> {
+    await database.query(again ? `BEGIN ISOLATION LEVEL ${again.level}` : "BEGIN")
     const settings = await database.query(
       `SELECT current_setting('lock_timeout') AS former, set_config('lock_timeout', $1, true),
          CASE current_setting($2) WHEN '0' THEN set_config($2, $3, true) END AS idle,
@@ -86,15 +90,18 @@ export async function applyWrite(
     if (reason === undefined) {
       // While a new version is being deployed, another server may know it.
       if (!Object.hasOwn(handlers, name)) throw new Error(`there is no handler for the write ${name}`)
-      const isolation = { level: `${settings.rows[0]!.level}`, isAsked: level !== undefined }
+      const level = `${settings.rows[0]!.level}`
+      const isolation = { level, usual: again?.usual ?? level, isAsked: again !== undefined }
+      // The handler may change its arguments before it asks to run again.
+      const spare = copyOf(given)
       // A limit that the app has set itself must still end a handler that hangs.
       const keepsAlive = settings.rows[0]!.idle !== null
       try {
-        await runHandler(database, (lent) => handlers[name]!(lent, args, user), isolation, keepsAlive)
+        await runHandler(database, (lent) => handlers[name]!(lent, given, user), isolation, keepsAlive)
       } catch (error) {
         if (!(error instanceof OtherIsolation)) throw error
         await database.query("ROLLBACK")
-        return transact(reason, error.level)
+        return transact(reason, spare, { level: error.level, usual: isolation.usual })
       }
     }
     const { command } = (await database.query("COMMIT")) as { command?: string }
@@ -103,10 +110,10 @@ export async function applyWrite(
   }
 
   try {
-    await transact(refusal == null ? undefined : `${refusal}`).catch(async (error) => {
+    await transact(refusal == null ? undefined : `${refusal}`, args).catch(async (error) => {
       if (!(error instanceof Refusal) && !isRejection(error)) throw error
       await database.query("ROLLBACK")
-      await transact(error instanceof Refusal ? error.message : reasonFor(error))
+      await transact(error instanceof Refusal ? error.message : reasonFor(error), args)
     })
   } catch (error) {
     isBroken = await database.query("ROLLBACK").then(
@@ -117,5 +124,14 @@ export async function applyWrite(
   } finally {
     database.release(isBroken)
     database.off("error", ignore)
+  }
+}
+
+/** JSON can always be copied. If an app has put something else among the arguments, both runs share them. */
+function copyOf(args: unknown): unknown {
+  try {
+    return structuredClone(args)
+  } catch {
+    return args
   }
 }

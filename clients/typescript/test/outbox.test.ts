@@ -840,6 +840,14 @@ openStory("a stale `user` is believed on a device that remembers nothing", /as a
   api.judge()
 })
 
+openStory("after a rollback, the build of format 1 can send a newer build's write", /waits for/, async (api) => {
+  ;(await writeOffline(api, api.open(ADA))).crash()
+  const texts = Array.from(api.browser.records.byOwner.values(), (record) => record.get("head")!)
+  const [write] = JSON.parse(texts.find((text) => text.startsWith('{"format":1,"writes":[{'))!).writes
+  // That build sends a write only if it names no organization, or the token's. Later writes wait behind it.
+  assert.equal(write.tenant, undefined, "the write waits for an organization that no token has")
+})
+
 openStory("a wrong digit in a write of format 1 goes unseen", /other values/, async (api, world) => {
   const record = saveInFormat1(api, `${ENGINE} [null,"ada"]`, 1)
   record.set("head", record.get("head")!.replace(":1}", ":3}"))

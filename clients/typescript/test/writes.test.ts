@@ -3,7 +3,9 @@
 import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
+import type { ClientOptions } from "../src/index.js"
 import type { Tables } from "../src/writes.js"
+import { knownIssue } from "./helpers.js"
 import { Browser, scriptWith } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
 import { tokenOf, World } from "./model/world.js"
@@ -223,6 +225,26 @@ story("a guess is not shown on top of its result when another tab has sent the w
   await world.run()
   assert.match(`${second.queries.mine!.rows[0]!.note}`, /\D 1$/)
 })
+
+const staysLive = (options: Partial<ClientOptions>) =>
+  inApp(3, SCRIPT, async (app, world) => {
+    const isWriters = ({ pathname }: URL) => pathname.endsWith("writers")
+    const page = app.open("ada", options)
+    await world.run(1000, isWriters)
+    const { mine } = page.queries
+    const id = mine!.rows[0]!.id as string
+    const { confirmed } = page.write(id)
+    world.database.commit(({ a }) => Object.assign(a.rows.get(id)!, { note: "changed" }))
+    await world.run(1000, isWriters)
+    assert.equal(mine!.rows[0]?.note, "changed 1", "the query is loading again")
+    await Promise.all([confirmed, world.run()])
+  })
+
+test("a write that is made before the writers have loaded hides no rows, if no store could pass it on", async () => {
+  await staysLive({ store: undefined })
+})
+
+knownIssue("a saved write that is made before the writers have loaded hides no rows", /loading/, () => staysLive({}))
 
 story("a write that waits for its organization is not guessed in another's rows", async (app, first, id, world) => {
   first.tab.crash()

@@ -20,6 +20,8 @@ export interface Isolation {
   readonly level: string
   /** Whether a handler has asked for it. If not, it is the connection's default. */
   readonly isAsked: boolean
+  /** The connection's default. */
+  readonly usual: string
 }
 
 /** A level cannot change within a transaction, so the write must begin again. */
@@ -60,19 +62,28 @@ export class Nesting {
   #replacementOf(statement: string): string | undefined {
     const [, verb, rest = ""] = /^(\w+)(?: work\b| transaction\b)? ?(.*)/s.exec(statement)!
     if (verb === "set") return /^set transaction (?!snapshot)/.test(statement) ? this.#set(rest) : undefined
-    if (verb === "begin" || verb === "start") return rest ? `${this.#begin()}; ${this.#set(rest)}` : this.#begin()
+    if (verb === "begin" || verb === "start") {
+      if (!rest.includes("isolation level")) this.#require(this.isolation.usual)
+      return rest ? `${this.#begin()}; ${this.#set(rest)}` : this.#begin()
+    }
     if (verb === "prepare") return /^prepare transaction (?!as\b|\()/.test(statement) ? FAILURE : undefined
     if (!/^(and (no )?chain)?$/.test(rest)) return
     const end = this.#end(verb === "rollback" || verb === "abort")
     return rest === "and chain" ? `${end}; ${this.#begin()}` : end
   }
 
-  /** Of several levels, the strictest serves all. `DEFERRABLE` means nothing in a transaction that writes. */
-  #set(modes: string): string {
+  /** Of several levels, the strictest serves all. */
+  #require(asked: string) {
     const { level, isAsked } = this.isolation
+    const rise = LEVELS.indexOf(asked) - LEVELS.indexOf(level)
+    if (rise > 0 || (rise < 0 && !isAsked)) throw new OtherIsolation(asked)
+  }
+
+  /** `DEFERRABLE` means nothing in a transaction that writes. */
+  #set(modes: string): string {
+    const { level } = this.isolation
     const kept = modes.replace(MODE, (_, asked = level) => {
-      const rise = LEVELS.indexOf(asked) - LEVELS.indexOf(level)
-      if (rise > 0 || (rise < 0 && !isAsked)) throw new OtherIsolation(asked)
+      this.#require(asked)
       return `isolation level ${level}`
     })
     return `SET TRANSACTION ${kept}`

@@ -63,6 +63,8 @@ export class PendingWrites implements Writes, Overlay {
   #listed?: readonly Entry[]
   /** The writes that were made here since the rows last changed, which those cannot include. */
   #recent = new WeakSet<Entry>()
+  /** With no store to pass them on, the writes that nobody can have sent, since this client waits for the writers. */
+  #unsent = new WeakSet<Entry>()
   /** The writes that the rows have shown, with the reason for each that was refused. */
   readonly #outcomes = new WeakMap<Entry, string | undefined>()
   #early: Early[] = []
@@ -190,7 +192,7 @@ export class PendingWrites implements Writes, Overlay {
   /** Rows cannot be shown while it is not known which writes are pending, or which of those they include. */
   get isLoading(): boolean {
     if (this.#floor?.hidesRows) return true
-    return this.mayHideRows && this.#guessed.some((entry) => !this.#recent.has(entry))
+    return this.mayHideRows && this.#guessed.some((entry) => !this.#recent.has(entry) && !this.#unsent.has(entry))
   }
 
   get mayHideRows(): boolean {
@@ -368,6 +370,7 @@ export class PendingWrites implements Writes, Overlay {
       if (tabs) added.saved.then(() => tellEarlierTabs(tabs.name, prefix, added.entry)).catch(() => {})
       this.#promised.set(added.entry, confirmed)
       this.#recent.add(added.entry)
+      if (!this.#records) this.#unsent.add(added.entry)
     }
   }
 
@@ -410,6 +413,7 @@ export class PendingWrites implements Writes, Overlay {
       present.isForeign(entry) || (outbox.isCancelled(entry) && present.hold(entry)?.isAuthors === false)
     // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
     this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
+    if (writers.areKnown) this.#unsent = new WeakSet()
     const isAstray = (entry: Entry) =>
       present.owns(entry.author)
         ? !this.#owns(entry) && (!entry.author.isUnknown || this.#areWritersConfirmed)

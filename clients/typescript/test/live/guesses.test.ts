@@ -348,6 +348,24 @@ knownIssue("a row that one write has moved out and the next moves back outlasts 
   assert.deepEqual(query.rows, before, "the row has vanished")
 })
 
+knownIssue("an undo does not show a row that was deleted after it left every query", /deleted row/, async (t) => {
+  await source.query("CREATE TABLE duties (id int PRIMARY KEY, stage int); INSERT INTO duties VALUES (1, 0), (2, 0)")
+  const [own, send] = [createClient({ url, secret, token: token("ada"), WebSocket }), sendTo(handlers)]
+  t.after(() => own.close())
+  const held = createWrites(own, {
+    send: (write, context) => (write.number > 1 ? Promise.reject(new Error("down")) : send(write, context)),
+    guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
+  })
+  const query = own.query({ table: "duties", where: "stage = 0" })
+  await query.ready
+  const made = [1, 0].map((stage) => held.run("update", { table: "duties", row: { id: 1, stage } }))
+  assert.equal(query.rows.length, 2)
+  await made[0]!.confirmed
+  await source.query("DELETE FROM duties")
+  await until("it has the deletion", () => query.rows.every(({ id }) => id !== 2))
+  assert.deepEqual(query.rows, [], "a deleted row is shown")
+})
+
 test("a value is never taken for another because of how it is spelt", async () => {
   const cases: [type: string, former: string, guess: string, where?: string][] = [
     ["citext", "kim", "Kim"],
@@ -459,10 +477,10 @@ test("the API applies a write once, in order, and records a refusal in its place
 })
 
 /** Applies a new writer's first write, and returns its refusal, if any, and what it has left in the table `effects`. */
-async function outcomeOf(handler: Handler): Promise<[string | null, number[]]> {
+async function outcomeOf(handler: Handler, args?: unknown): Promise<[string | null, number[]]> {
   const writer = crypto.randomUUID()
   await source.query("CREATE TABLE IF NOT EXISTS effects (id int PRIMARY KEY); DELETE FROM effects")
-  await applyWrite(source, "dev", { writer, number: 1, after: 0, name: "it" }, { it: handler })
+  await applyWrite(source, "dev", { writer, number: 1, after: 0, name: "it", args }, { it: handler })
   const [row] = (await source.query("SELECT number, refusals->>'1' AS reason FROM writers WHERE writer = $1", [writer]))
     .rows
   assert.equal(row.number, "1")
@@ -609,6 +627,88 @@ test("a write runs at the isolation level that its handler asks for, or at the s
     })
     assert.deepEqual([found, outcome], [level, [null, [...begins.keys()]]])
   }
+})
+
+test("a handler's transaction that names no level keeps the default, although another asks for less", async (t) => {
+  const options = "-c default_transaction_isolation=serializable"
+  const pool = new pg.Pool({ connectionString: setting.databaseUrl, options })
+  t.after(() => pool.end())
+  const LOWER = "BEGIN ISOLATION LEVEL READ COMMITTED"
+  for (const [begins, level] of [
+    [[LOWER], "read committed"],
+    [["BEGIN", LOWER], "serializable"],
+    [[LOWER, "BEGIN READ WRITE"], "serializable"],
+  ] as const) {
+    let found: unknown
+    const it: Handler = async (database) => {
+      for (const begin of begins) await database.query(`${begin}; COMMIT`)
+      found = (await database.query("SHOW transaction_isolation")).rows[0]!.transaction_isolation
+    }
+    await applyWrite(pool, "dev", { writer: crypto.randomUUID(), number: 1, after: 0, name: "it" }, { it })
+    assert.equal(found, level)
+  }
+})
+
+test("a handler that runs again for an isolation level gets its arguments as they were sent", async () => {
+  const handler: Handler = async (database, { ids }) => {
+    const id = ids.shift()
+    await database.query(`BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO effects VALUES (${id}); COMMIT`)
+    await database.query(`BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO effects VALUES (${ids.shift()}); COMMIT`)
+  }
+  assert.deepEqual(await outcomeOf(handler, { ids: [1, 2, 3, 4, 5] }), [null, [1, 2]])
+})
+
+test("a local setting ends with the handler's own transaction, and any other outlasts that", async () => {
+  await source.query("CREATE ROLE visitor")
+  const LOOK = `SELECT current_user, current_setting('search_path') AS path, current_setting('timezone') AS zone,
+    coalesce(current_setting('app.person', true), '') AS person, current_setting('app.kept', true) AS kept`
+  const changes: [string, unknown[]?][] = [
+    ["SET LOCAL ROLE visitor"],
+    ["set local time zone 'Asia/Tokyo'; SET LOCAL search_path TO nowhere; SET LOCAL app.person = 'ben'"],
+    ["SELECT set_config('app.person', $1, TRUE), set_config('role', 'visitor', true)", ["ben"]],
+    ["SELECT set_config($1, $2, $3)", ["app.person", "ben", true]],
+    ["SAVEPOINT own; SET LOCAL ROLE visitor; ROLLBACK TO own; SELECT 'set local nothing'"],
+  ]
+  const outcome = await outcomeOf(async (database) => {
+    const look = async () => (await database.query(LOOK)).rows[0]
+    await database.query("SET LOCAL app.kept = ''; SET LOCAL app.person = 'ada'")
+    for (const [index, change] of changes.entries()) {
+      for (const end of ["COMMIT", "ROLLBACK"]) {
+        const before = await look()
+        await database.query("BEGIN")
+        await database.query(...change)
+        await database.query(...change)
+        await database.query("SELECT set_config('app.kept', $1, false)", [index])
+        await database.query(end)
+        assert.deepEqual(await look(), { ...before, kept: `${index}` })
+      }
+    }
+    // A failed transaction takes no statement, and its rollback must still work.
+    await database.query("BEGIN; SELECT 1 / 0").catch(() => database.query("SET LOCAL ROLE visitor").catch(() => {}))
+    await database.query("ROLLBACK")
+    await database.query("INSERT INTO effects VALUES (1)")
+  })
+  assert.deepEqual(outcome, [null, [1]])
+})
+
+knownIssue("a local setting that a function makes ends with the handler's own transaction", /outlasted/, async () => {
+  await source.query("CREATE FUNCTION act_as(name text) RETURNS text RETURN set_config('app.actor', name, true)")
+  await outcomeOf(async (database) => {
+    await database.query("BEGIN; SELECT act_as('ben'); COMMIT")
+    const { rows } = await database.query("SELECT current_setting('app.actor') AS actor")
+    assert.equal(rows[0]!.actor, "", "the setting has outlasted its transaction")
+  })
+})
+
+knownIssue("a handler can go on after it rolls back a transaction that has waited", /one at a time/, async () => {
+  const outcome = await outcomeOf(async (database) => {
+    await database.query("BEGIN")
+    await sleep(1)
+    await database.query("INSERT INTO effects VALUES (1)")
+    await database.query("ROLLBACK")
+    await database.query("INSERT INTO effects VALUES (2)")
+  })
+  assert.deepEqual(outcome, [null, [2]])
 })
 
 test("a serialization failure ends the write's attempt, although its handler would try again", async () => {
