@@ -3,12 +3,16 @@
 -- Our tables describe this database's own objects and log, so the rows of a dump are wrong in them. They are
 -- skipped, and the restore sees no error. A dump empties the search path, which the engine and its triggers never do.
 -- So does a subscription's worker, whose updates and deletes would find the rows of a copy. The named shapes are let in,
--- since the deployment may be moving here.
+-- since the deployment may be moving here. So are the choices of keys, by name only, unless this database has made its own.
 CREATE OR REPLACE FUNCTION @name@.skip_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   IF TG_TABLE_NAME = 'facts' THEN
     IF NEW.history = 'shapes' THEN RETURN NEW; END IF;
     IF TG_OP = 'DELETE' AND OLD.history = 'shapes' THEN RETURN OLD; END IF;
+  ELSIF TG_TABLE_NAME = 'key_choices' AND TG_OP = 'INSERT' THEN
+    NEW.relation := 0;
+    IF NOT EXISTS (SELECT FROM @name@.key_choices k JOIN pg_class c ON c.oid = k.relation JOIN pg_namespace n ON n.oid = c.relnamespace
+      WHERE (n.nspname, c.relname) = (NEW.schema_name, NEW.table_name)) THEN RETURN NEW; END IF;
   END IF;
   RETURN NULL;
 END $$;

@@ -9,7 +9,8 @@ use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::covered_up::join_until_it_stays;
 use crate::follower::{
-    Follower, POLLS_CATALOG, ROLES, Role, is_end_of_history, name, refusal, set_up, source_config, start,
+    Follower, POLLS_CATALOG, ROLES, Role, dumpable, is_end_of_history, name, refusal, set_up, source_config,
+    start, until,
 };
 
 on_each_version!(
@@ -19,7 +20,8 @@ on_each_version!(
     nor_does_one_before_a_crash,
     nor_does_the_upgrade_from_versions_with_columns,
     nulls_that_come_and_go_in_one_transaction_are_noticed,
-    the_key_stays_when_its_index_is_rebuilt
+    the_key_stays_when_its_index_is_rebuilt,
+    the_key_stays_when_the_rows_move_after_the_schema
 );
 
 async fn only_an_index_that_rules_out_duplicates_is_a_key(options: PostgresOptions) -> Result<()> {
@@ -287,6 +289,39 @@ async fn the_key_stays_when_its_index_is_rebuilt(options: PostgresOptions) -> Re
         assert_eq!(table.primary_key, [table.column_named(key).unwrap().slot], "{sql}");
         assert_eq!(described_key().await?, table.primary_key, "{sql}");
     }
+    Ok(())
+}
+
+/// A dump makes indexes in the order of their names.
+async fn the_key_stays_when_the_rows_move_after_the_schema(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE TABLE t (id int NOT NULL UNIQUE, api_token text NOT NULL UNIQUE)";
+    let ((old, mut follower), new) =
+        tokio::try_join!(start(dumpable(options.clone()), schema), Postgres::start_with(options))?;
+    follower.join("t").await?;
+    follower.stop(&old).await?;
+    let copy = async |part| {
+        let script = format!("pg_dump --no-privileges --no-owner --{part}-only | psql -p {}", new.port());
+        assert_eq!(old.shell(&script).await.unwrap(), [""; 0]);
+    };
+    let key = async || -> Result<_> {
+        Ok(Describer::open(&source_config(new.url())).await?.table(&name("t")).await?.primary_key)
+    };
+    copy("schema").await;
+    assert_eq!(key().await?, [1]);
+    copy("data").await;
+    assert_eq!(key().await?, [0], "after a dump");
+
+    new.execute("TRUNCATE sharedview.key_choices").await?;
+    old.execute("CREATE PUBLICATION everything FOR ALL TABLES").await?;
+    new.execute(&format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", old.url())).await?;
+    until(&new, "SELECT srsubstate IN ('s', 'r') FROM pg_subscription_rel WHERE srrelid = 'sharedview.key_choices'::regclass").await?;
+    assert_eq!(key().await?, [0], "on a subscriber");
+
+    new.execute("DELETE FROM sharedview.key_choices; SELECT sharedview.remember_key_choice('t'::regclass)")
+        .await?;
+    new.execute("UPDATE sharedview.key_choices SET rank = 9").await?;
+    copy("data").await;
+    assert_eq!(key().await?, [1], "it had made a choice of its own");
     Ok(())
 }
 
