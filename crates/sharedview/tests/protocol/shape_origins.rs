@@ -42,6 +42,33 @@ async fn another_deployments_dump_does_not_change_the_shapes() -> Result<()> {
 }
 
 #[tokio::test]
+async fn nor_does_a_dump_of_its_data_alone_which_is_in_doubt_only_once_the_log_is_lost() -> Result<()> {
+    let own = of_revision(1, &tight());
+    let (staging, _file, _engine) = single(&of_revision(2, LOOSE)).await?;
+    let (production, file, mut engine) = single(&own).await?;
+    let kept = "SELECT message::text FROM sharedview.facts WHERE history = 'shapes'";
+    let kept: String = staging.connect().await?.query_one(kept, &[]).await?.get(0);
+    let dump = production.connect().await?;
+    dump.batch_execute("SET search_path = ''").await?;
+    for has_log in [true, false] {
+        dump.execute("INSERT INTO sharedview.facts VALUES ('shapes', $1::text::json)", &[&kept]).await?;
+        assert_eq!(first_rows(&engine).await?, [1]);
+        engine.stop().await?;
+        if !has_log {
+            engine.wipe()?;
+        }
+        drop_slots(&production).await?;
+        engine.restart().await?;
+        if !has_log {
+            refuses(&engine, "added, mine, retired").await?;
+            change(&engine, &file, &own)?;
+        }
+        assert_eq!(first_rows(&engine).await?, [1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_move_to_a_new_database_does_not_bring_back_a_replaced_file() -> Result<()> {
     let (loose, tight) = (of_revision(1, LOOSE), of_revision(2, &tight()));
     let (old, file, mut engine) = single(&loose).await?;
