@@ -20,8 +20,8 @@ A refetch at every first `CLUSTER` would have been simpler, but that is plain ma
 ## Cost
 
 The check searches a page of `pg_index` when a key's row is new to it, and the whole catalog when a flag has changed. With 500 partitions, one run on a busy machine showed no slower join or check.
-If the catalog has over 128 pages, which is some thousands of indexes, a changed flag makes that table's clients refetch instead.
-So can the first such change after the upgrade, or after the row has moved to another page, if the index was built concurrently and its older versions are still there.
+If the catalog has over 128 pages, which is some thousands of indexes, it searches [only the row's own pages](rebuild-in-a-large-catalog-makes-clients-refetch.md).
+A table's clients can refetch at the first such change after the upgrade, or after the row has moved to another page, if the index was built concurrently and its older versions are still there.
 
 ## What is left
 

@@ -268,7 +268,7 @@ BEGIN
     (SELECT concat_ws(' ', c.xmin, n.xmin) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = root),
     ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = root ORDER BY attnum),
     (SELECT pg_relation_filenode('pg_attribute') FROM @name@.followed WHERE member = fingerprint.root AND column_versions IS NOT NULL),
-    ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'),
+    ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = root AND contype = 'p'), @name@.rivalled_primary_key(root),
     ARRAY(SELECT (i.xmin, relfilenode) FROM pg_inherits i JOIN pg_class c ON c.oid = inhrelid
       WHERE (SELECT relhassubclass FROM pg_class WHERE oid = root)
         AND inhparent IN (SELECT member FROM @name@.followed f WHERE f.root = fingerprint.root) ORDER BY inhrelid)));

@@ -167,17 +167,36 @@ BEGIN
   PERFORM @name@.emit_event('Left', to_json(joined::int8)) FROM @name@.followed WHERE member = joined AND is_unscanned;
 END $$;
 
--- Adds the columns of the table's `key_index` to `key_choices`, under their present names and numbers.
+-- The columns of the table's primary key, if another index could take over from it.
+CREATE OR REPLACE FUNCTION @name@.rivalled_primary_key(root oid) RETURNS int2[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = root AND indisunique AND indisvalid AND NOT indisprimary) THEN RETURN NULL; END IF;
+  RETURN (SELECT conkey FROM pg_constraint WHERE conrelid = root AND contype = 'p');
+END $$;
+
+-- Adds the columns of the table's `key_index` to `key_choices`, under their present names and numbers. Those of a primary key
+-- come before any others. They have no oid, which a dump would take to a database where it is another table's.
 CREATE OR REPLACE FUNCTION @name@.remember_key_choice(root oid) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO @name@.key_choices
     SELECT coalesce(choice.rank, (SELECT max(rank) + 1 FROM @name@.key_choices), 0), root, numbers, nspname, relname, names
     FROM @name@.key_index(root), @name@.key_choice(root, numbers) choice WHERE names IS NOT NULL AND NOT EXISTS (SELECT FROM @name@.key_choices
       WHERE (relation, key_numbers, schema_name, table_name, key_names) = (root, numbers, nspname, relname, names));
+  IF NOT FOUND THEN
+    INSERT INTO @name@.key_choices
+      SELECT (SELECT coalesce(min(rank), 0) - 1 FROM @name@.key_choices), 0, numbers, nspname, relname, names
+      FROM @name@.rivalled_primary_key(root) numbers, @name@.key_choice(root, numbers) choice WHERE numbers IS NOT NULL AND choice.rank IS NULL;
+  END IF;
   IF NOT FOUND THEN RETURN; END IF;
   DELETE FROM @name@.key_choices WHERE ctid = ANY (ARRAY(SELECT ctid FROM @name@.key_choices
     WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = relation) AND NOT EXISTS (SELECT FROM pg_class WHERE relname = table_name)
     FOR UPDATE SKIP LOCKED));
+END $$;
+
+-- Version 35 remembered no choices, and an index may be rebuilt before a new leader has looked at its table.
+DO $$
+BEGIN
+  PERFORM @name@.remember_key_choice(member) FROM @name@.followed WHERE key_index IS NOT NULL;
 END $$;
 
 -- Before version 37 the version of a key's index had those of its columns.
@@ -245,18 +264,24 @@ ALTER TABLE @name@.watched ADD IF NOT EXISTS key_indexes jsonb;
 
 -- The tables of those of these rows of pg_index, whose flags have changed, that may have been switched off and on as well. That
 -- leaves two more versions, as in column_versions.sql. If Postgres has removed one of the `others`, a new version may have the
--- place of any. It searches the whole catalog, so a check calls it once for all its tables.
+-- place of any. It searches the whole catalog, so a check calls it once for all its tables. In a large one it searches only the
+-- pages where the rows were and are. A version in a third page means two moves, and each move leaves an index entry.
 CREATE OR REPLACE FUNCTION @name@.with_hidden_index_versions(rewritten jsonb) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   pages tid[] := @name@.all_pages('pg_index');
 BEGIN
+  IF pages IS NULL THEN
+    pages := ARRAY(SELECT unnest(ARRAY[place, visible]) FROM jsonb_to_recordset(rewritten) known(visible tid, place tid));
+    RETURN QUERY SELECT root FROM jsonb_to_recordset(rewritten) known(root oid, key_index oid, place tid)
+      WHERE place IS NULL OR (@name@.count_unseen_where('pg_index', format('indexrelid = %L', key_index)) < 2) IS NOT TRUE;
+  END IF;
   RETURN QUERY WITH replaced AS MATERIALIZED (SELECT latest, array_agg(place) AS places
       FROM @name@.catalog_versions('pg_index', pages) WHERE place <> latest GROUP BY latest)
     SELECT root FROM jsonb_to_recordset(rewritten) known(root oid, visible tid, place tid, others tid[]) JOIN replaced ON latest = visible
       WHERE cardinality(array_remove(places, place)) - CASE WHEN others <@ places THEN cardinality(others) ELSE 0 END >= 2;
   -- If a row has been written again meanwhile, its versions have led elsewhere.
   RETURN QUERY SELECT root FROM jsonb_to_recordset(rewritten) known(root oid, visible tid)
-    WHERE pages IS NULL OR currtid2('pg_catalog.pg_index', visible) <> visible;
+    WHERE currtid2('pg_catalog.pg_index', visible) <> visible;
 END $$;
 
 -- For the check. Returns those of the tables whose key may have gone unenforced since the last one: an index is off, or was, or
@@ -283,7 +308,8 @@ BEGIN
             ELSE jsonb_build_array(is_on, flags, made::text, visible, others -> visible::text) END) FROM now, replaced)
           WHERE root = parent AND object = parent)
     SELECT bool_or(NOT is_on OR NOT (old ->> 0)::bool OR old ->> 1 = flags AND old ->> 2 <> made::text),
-        array_agg(jsonb_build_object('root', parent, 'visible', visible, 'place', old -> 3, 'others', old -> 4)) FILTER (WHERE old ->> 1 <> flags)
+        array_agg(jsonb_build_object('root', parent, 'key_index', key_index, 'visible', visible, 'place', old -> 3, 'others', old -> 4))
+          FILTER (WHERE old ->> 1 <> flags)
       INTO is_unenforced, rewritten FROM now;
     IF is_unenforced THEN doubted := doubted || parent; ELSIF rewritten IS NOT NULL THEN all_rewritten := all_rewritten || rewritten; END IF;
   END LOOP;

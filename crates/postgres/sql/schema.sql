@@ -122,7 +122,7 @@ CREATE TABLE IF NOT EXISTS @name@.harmless_writers (id xid8 PRIMARY KEY, joined 
 -- role cannot write here, unless it owns the schema.
 CREATE TABLE IF NOT EXISTS @name@.withdrawn (root regclass NOT NULL);
 
--- The columns that have been the key of a table with no primary key. `key_index` prefers those of the lowest `rank`. A rename
+-- The columns that have been the key of a table that has a unique index. `key_index` prefers those of the lowest `rank`. A rename
 -- keeps the numbers and a dump keeps the names, so either will do. The rows outlast a departure and a history.
 CREATE TABLE IF NOT EXISTS @name@.key_choices (rank int NOT NULL, relation oid NOT NULL, key_numbers int2[] NOT NULL,
   schema_name name NOT NULL, table_name name NOT NULL, key_names name[] NOT NULL);

@@ -10,6 +10,7 @@ on_each_version!(
     no_duplicate_is_passed_on_while_a_primary_keys_index_is_off,
     a_first_mark_for_cluster_hides_no_load_with_the_index_off,
     a_check_searches_the_indexes_once_for_all_the_tables_that_were_clustered,
+    a_large_catalog_tells_a_rebuild_from_a_load_with_the_index_off,
     an_output_function_that_is_put_back_is_noticed
 );
 
@@ -111,6 +112,50 @@ async fn load_and_cluster(options: PostgresOptions, role: Role) -> Result<()> {
         let news = follower.news().await?;
         assert_eq!(news.first().map(String::as_str), is_loaded.then_some("left"), "{role:?}, {table}");
     }
+    Ok(())
+}
+
+async fn a_large_catalog_tells_a_rebuild_from_a_load_with_the_index_off(
+    options: PostgresOptions,
+) -> Result<()> {
+    let tables = ["rebuilt", "clustered", "loaded", "loaded_elsewhere"];
+    let create = "CREATE TABLE # (id int PRIMARY KEY, n int); INSERT INTO # VALUES (1, 1);";
+    let schema = tables.map(|table| create.replace('#', table)).concat();
+    let postgres = Postgres::start_with(options.set("autovacuum", "off")).await?;
+    postgres.execute(&format!("{schema} CREATE TABLE ballast (id int PRIMARY KEY)")).await?;
+    let fill = |pages: u32| {
+        format!(
+            "DO $$ DECLARE size int8 := pg_relation_size('pg_index') + {pages} * 8192; BEGIN
+              WHILE pg_relation_size('pg_index') < size LOOP
+                UPDATE pg_index SET indisready = true WHERE indrelid = 'ballast'::regclass;
+              END LOOP; END $$"
+        )
+    };
+    // Postgres sets this flag if it builds an index while a row has an older version.
+    postgres.execute("UPDATE pg_index SET indcheckxmin = true WHERE indrelid = 'rebuilt'::regclass").await?;
+    let mut follower = Follower::open(&postgres.url(), Catalog::default()).await?;
+    follower.join_all(&postgres, &tables).await?;
+    follower.rechecked(&postgres).await?;
+    follower.stop(&postgres).await?;
+    let check = "SELECT string_agg(root::regclass::text, ' ' ORDER BY root)
+        FROM sharedview.find_unenforced_keys(ARRAY(SELECT member FROM sharedview.followed)) root";
+    postgres.execute(check).await?;
+    let cluster = |table| format!("CLUSTER {table} USING {table}_pkey");
+    // The last fill makes a row leave the page that has the versions from its load.
+    for sql in [
+        fill(129),
+        "REINDEX TABLE rebuilt".into(),
+        cluster("clustered"),
+        undone_load("loaded"),
+        cluster("loaded"),
+        undone_load("loaded_elsewhere"),
+        fill(2),
+        cluster("loaded_elsewhere"),
+    ] {
+        postgres.execute(&sql).await?;
+    }
+    let doubted = postgres.connect().await?.query_one(check, &[]).await?;
+    assert_eq!(doubted.get::<_, &str>(0), "loaded loaded_elsewhere");
     Ok(())
 }
 

@@ -9,8 +9,8 @@ use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::covered_up::join_until_it_stays;
 use crate::follower::{
-    Follower, POLLS_CATALOG, ROLES, Role, dumpable, is_end_of_history, name, refusal, set_up, source_config,
-    start, until,
+    Follower, POLLS_CATALOG, ROLES, Role, dumpable, is_end_of_history, name, obey_doctor, refusal, set_up,
+    source_config, start, until,
 };
 
 on_each_version!(
@@ -19,6 +19,8 @@ on_each_version!(
     a_harmless_command_on_a_column_of_the_key_costs_no_refetch,
     nor_does_one_before_a_crash,
     nor_does_the_upgrade_from_versions_with_columns,
+    the_key_stays_when_its_index_is_rebuilt_just_after_the_upgrade,
+    the_key_stays_when_a_primary_key_becomes_a_unique_constraint,
     nulls_that_come_and_go_in_one_transaction_are_noticed,
     the_key_stays_when_its_index_is_rebuilt,
     the_key_stays_when_the_rows_move_after_the_schema
@@ -230,6 +232,73 @@ async fn nor_does_the_upgrade_from_versions_with_columns(options: PostgresOption
     postgres.execute(&OTHER_ROW.replace('#', "t")).await?;
     assert_eq!(follower.news().await?, ["> 2|2|2"]);
     assert_eq!(follower.opened.identity, identity);
+    Ok(())
+}
+
+/// The key of a table that the last release followed by `id`, after these commands before and after its SQL is upgraded.
+async fn key_after_upgrade(options: PostgresOptions, before: &str, after: &str) -> Result<String> {
+    let postgres = Postgres::start_with(options).await?;
+    let schema = "CREATE TABLE t (id int NOT NULL UNIQUE, token text NOT NULL UNIQUE)";
+    let url = set_up(&postgres, Role::Admitted, schema).await?;
+    let mut follower = Follower::open(&url, Catalog::default()).await?;
+    follower.join("t").await?;
+    follower.stop(&postgres).await?;
+    let as_released = "COMMENT ON SCHEMA sharedview IS 'Installed by sharedview: version 35, checksum 0';
+        DELETE FROM sharedview.key_choices";
+    for sql in [as_released, before] {
+        postgres.execute(sql).await?;
+    }
+    obey_doctor(&postgres, &url).await?;
+    postgres.execute(after).await?;
+    let table = Describer::open(&source_config(postgres.url())).await?.table(&name("t")).await?;
+    Ok(["id", "token"][table.primary_key[0] as usize].into())
+}
+
+const REBUILD: &str = "REINDEX INDEX CONCURRENTLY t_id_key";
+
+async fn the_key_stays_when_its_index_is_rebuilt_just_after_the_upgrade(
+    options: PostgresOptions,
+) -> Result<()> {
+    assert_eq!(key_after_upgrade(options, "", REBUILD).await?, "id");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the key has moved")]
+async fn known_issue_the_key_stays_when_its_index_is_rebuilt_just_before_the_upgrade() {
+    assert_eq!(
+        key_after_upgrade(PostgresOptions::default(), REBUILD, "").await.unwrap(),
+        "id",
+        "the key has moved"
+    );
+}
+
+async fn the_key_stays_when_a_primary_key_becomes_a_unique_constraint(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) = start(options, "").await?;
+    // The other index is there at the join, or comes later, or was the key before.
+    for (table, at_join, later) in [
+        ("a", "ADD PRIMARY KEY (id), ADD UNIQUE (token)", "ADD CHECK (true)"),
+        ("b", "ADD PRIMARY KEY (id)", "ADD UNIQUE (token)"),
+        ("c", "ADD UNIQUE (token)", "ADD PRIMARY KEY (id)"),
+    ] {
+        let alter = async |sql: &str| postgres.execute(&format!("ALTER TABLE {table} {sql}")).await;
+        postgres.execute(&format!("CREATE TABLE {table} (token text NOT NULL, id int NOT NULL)")).await?;
+        alter(at_join).await?;
+        follower.join(table).await?;
+        follower.rechecked(&postgres).await?;
+        let is_noted = format!(
+            "SELECT count(*) > 0 FROM sharedview.key_choices WHERE table_name = '{table}' AND key_names = '{{id}}'"
+        );
+        for sql in [later, &format!("ADD UNIQUE (id), DROP CONSTRAINT {table}_pkey")] {
+            alter(sql).await?;
+            follower.news().await?;
+            join_until_it_stays(&mut follower, table).await?;
+            until(&postgres, &is_noted).await?;
+        }
+        assert_eq!(follower.table(table).primary_key, [1], "{table}");
+    }
     Ok(())
 }
 
