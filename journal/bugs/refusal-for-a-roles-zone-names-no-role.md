@@ -6,4 +6,4 @@ A model's second reading of [the fix for time zones](filters-ignore-the-database
 - **Cause.** The engine collected only the roles' zones. The check took that description for a zone's name, and tried to set it.
 - **Fix.** The refusal names one such role, and gives the `ALTER ROLE` command that ends it. The check asks for the zone without the other roles.
 - **Cost.** Whoever may send such a filter learns the names of that role and of the database.
-- **Tests.** `the_zone_of_a_role_that_writes_counts_and_that_of_one_that_only_reads_does_not` runs the command that the refusal gives. `imported_policies_give_each_user_the_same_rows_and_drift_is_noticed` makes the check beside such a role.
+- **Tests.** `the_zone_of_a_role_that_writes_counts_and_that_of_one_that_only_reads_does_not` runs the command that the refusal gives. `imported_policies_give_each_user_the_same_rows_and_drift_is_noticed` makes the check beside such a role, and fails if the check is given the description again.

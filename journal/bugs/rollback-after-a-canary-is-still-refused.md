@@ -17,3 +17,7 @@ A node that starts by joining a version overrules any earlier hearsay for the ve
 ## Test
 
 `restarts_go_back_and_forth_between_a_canarys_file_and_one_that_had_replaced_another`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs). It has the second try too.
+
+## Second reading
+
+Another model read the fix and found no leak. Its script and 16 others about deploys passed, and two runs of a fuzzer of deploys saw no replaced file served.
