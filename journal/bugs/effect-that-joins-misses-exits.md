@@ -27,3 +27,7 @@ The adapter wraps three more of TanStack DB's methods, and refuses a version tha
 ## Test
 
 In `clients/typescript/test/live/collections.ts`, with both versions: "an effect that joins hears whole commits", "an effect with a … follows commits, refetches and users" and "an effect that joins can skip its first rows".
+
+## Second reading
+
+Effects with nine kinds of query settled on what Postgres had, through 320 random commits with sign-outs and changes of user, in both versions and both modes.

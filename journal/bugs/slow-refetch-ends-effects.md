@@ -27,3 +27,5 @@ In `clients/typescript/test/live/collections.ts`: "a longer refetch ends no effe
 ## Second reading
 
 Effects on one collection went on through refetches and changes of user, in 57 random histories under `@tanstack/react-db` 0.5.11. Once, on demand, an effect heard its first rows in two batches. [Those that join](effect-that-joins-misses-exits.md) were wrong, for older reasons.
+
+A reading of the later change found that it [hid the refusal of a join](refused-join-tells-no-effect.md).

@@ -29,10 +29,11 @@ export class Copy<T extends object, TKey extends Key> {
     return !isSame(this.demands.version, this.#version)
   }
 
-  /** A collection that has never been served is more likely the app's mistake, of which its effects must tell. */
+  /** What has never been served is more likely the app's mistake, of which its effects must tell. */
   get mayRecover(): boolean {
-    const status = this.#condition.error && statusOf(this.#condition.error)
-    return status === 401 || (status !== undefined && this.#wasServed)
+    const { error } = this.#condition
+    const status = error && statusOf(error)
+    return status === 401 || (status !== undefined && this.#wasServed && !this.demands.isMistake(error!))
   }
 
   /** Looks at its queries. If it must lose its rows, it stops being ready first, and so do its live queries. */

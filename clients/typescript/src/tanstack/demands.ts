@@ -44,6 +44,7 @@ export class Demands<T> {
   readonly #supplies = new Map<string, Supply<T>>()
   readonly #demands = new Map<LoadSubsetOptions, Demand<T>>()
   readonly #subscriptions = new WeakSet<object>()
+  readonly #unserved = new WeakSet<Query<T>>()
   #fields?: readonly Field[]
   #revision = 0
   #isArranging = false
@@ -80,6 +81,11 @@ export class Demands<T> {
       isLoading ||= !outcome && (!demand.waiting || demand.hold?.isOverdue === true)
     }
     return { isLoading }
+  }
+
+  /** Whether the engine has found fault with a narrowed query that it has never served. */
+  isMistake(error: Error): boolean {
+    return statusOf(error) === 400 && this.#queries.some((query) => query.error === error && this.#unserved.has(query))
   }
 
   load(request: LoadSubsetOptions): true | Promise<void> {
@@ -241,9 +247,11 @@ export class Demands<T> {
   #follow(narrowing: Narrowing): Query<T> {
     const query = this.open(narrowing)
     let wasReady = isReady(query)
+    if (!wasReady) this.#unserved.add(query)
     query.subscribe(() => {
       const hasOnlyOtherRows = wasReady && isReady(query)
       wasReady = isReady(query)
+      if (wasReady) this.#unserved.delete(query)
       if (hasOnlyOtherRows) this.onChange()
       else this.#update()
     })

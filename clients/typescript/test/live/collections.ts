@@ -566,6 +566,17 @@ export function testCollections(version: string): void {
       assert.equal(errors.length, 1)
     })
 
+    test("an effect is told if the engine refuses the filter of its join", async (t) => {
+      const [{ boards, all }, errors] = [app(t, "1"), [] as unknown[]]
+      const card = all.where(({ card }) => db.eq(card.id, 2 ** 40))
+      const effect = db.createEffect({
+        query: (q) => q.from({ board: boards }).leftJoin({ card }, ({ board, card }) => db.eq(board.id, card.board)),
+        onSourceError: (error) => errors.push(error),
+      })
+      await until("it has ended", () => effect.disposed)
+      assert.equal(errors.length, 1)
+    })
+
     /** What an effect on a join hears, when one commit adds a board with its card and the next deletes both. */
     async function effectOnJoin(t: TestContext, syncMode: Config["syncMode"], isDirect: boolean) {
       t.after(removeBoards)
