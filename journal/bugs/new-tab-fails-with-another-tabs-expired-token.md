@@ -23,3 +23,7 @@ If the clock is behind, a tab that is live when the leader's token expires is st
 ## Test
 
 In `clients/typescript/test/tabs.test.ts`: "a tab loses no rows and has no error if the leader's token …", "a new tab has no error if the leader's token has expired by another clock" and "tabs whose tokens are all refused do not keep taking over".
+
+## Second reading
+
+Reading found no fault.

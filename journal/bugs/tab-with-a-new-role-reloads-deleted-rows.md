@@ -21,3 +21,7 @@ While the first group has a tab, a reload of the other still finds no saved rows
 ## Test
 
 In `clients/typescript/test/tabs.test.ts`: "a reload finds the rows of a tab whose claims differed from one that has gone". "A reload finds the rows of a tab whose claims differ from an open one's" is expected to fail.
+
+## Second reading
+
+Of two such tabs only one returned, and [they ceased to share a connection](tabs-stay-apart-once-their-claims-agree.md).

@@ -27,3 +27,7 @@ Such a tab waits 4 s for its rows, has its own connection, and does not find its
 ## Tests
 
 They are in `clients/typescript/test/tabs.test.ts`: "tabs with one `user` share no rows across …", "tabs that switch organization together go on sharing", "a tab of a new session does not wait for a leader whose token has expired" and "tabs with one `user` share rows only within an organization". The last required tabs to share although each had its own fixed `trace`, `sid` and `issuedAt`, which no client can tell from `clinic`. Its `trace` now differs in each token, and its tabs differ in `jti` and `iat`.
+
+## Second reading
+
+In Chromium, tabs with renewed tokens that had the claims of Auth0, Clerk, Supabase, Firebase, Keycloak and Cognito shared one connection, and found their rows offline. But tabs that had once differed [stayed apart](tabs-stay-apart-once-their-claims-agree.md).

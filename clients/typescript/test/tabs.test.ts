@@ -618,6 +618,39 @@ tabStory("a tab of a new session does not wait for a leader whose token has expi
   assert.equal(tab.client.status, "live")
 })
 
+for (const late of ["leader", "follower"]) {
+  tabStory(`tabs share a connection again once the ${late} has the new session too`, async (browser, ...tabs) => {
+    for (const tab of tabs) tab.crash()
+    const sids = late === "leader" ? [1, 2] : [2, 1]
+    for (const at of sids.keys()) {
+      browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", { sid: sids[at] }) })
+      await browser.agrees(7000)
+    }
+    const { engine, firstSyncs } = browser.world
+    assert.equal(engine.links.size, 2)
+    sids.fill(2)
+    for (let second = 0; second < 10; second++) await browser.world.run()
+    browser.world.write()
+    await browser.agrees()
+    assert.deepEqual([engine.links.size, browser.world.firstSyncs], [1, firstSyncs])
+  })
+}
+
+tabStory("tabs go on sharing a connection when one with other claims has gone", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  const open = (role: string) => browser.open("ada", ["others"], { user: () => "ada", token: tokenOf("ada", { role }) })
+  const first = open("guest")
+  for (let count = 0; count < 2; count++) {
+    await browser.agrees(7000)
+    open("admin")
+  }
+  await browser.agrees(7000)
+  first.crash()
+  for (let second = 0; second < 5; second++) await browser.world.run()
+  await browser.agrees()
+  assert.equal(browser.world.engine.links.size, 1)
+})
+
 tabStory("tabs that switch organization together go on sharing", async (browser, ...tabs) => {
   for (const tab of tabs) tab.crash()
   let org = "1"

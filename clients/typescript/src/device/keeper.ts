@@ -18,7 +18,7 @@ const SETTLING_TIME = 5000
 const PROMPT_TIME = 5000
 /** How long two tabs may differ in their claims. One of them may only have yet to notice a switch. */
 const AGREEING_TIME = 4000
-/** How often a tab that has a group of its own looks whether the others have gone. */
+/** How often a tab that has a group of its own looks whether the others have gone, or have its claims. */
 const RETURNING_INTERVAL = 1000
 
 const mayChooseRows = (path: string) => outlastsRenewal(path.slice(1))
@@ -67,6 +67,10 @@ class Keeper implements Attachment {
   #differsSince?: number
   /** The last session that began because they differed. */
   #apart?: Session
+  /** What the token says of the tab that leads under the `user` alone, as far as this one knows. */
+  #first?: Author
+  /** What this tab last announced as that leader. */
+  #announced?: Author
   #waiting: (() => void)[] = []
   #timer?: Timer
   #isClosed = false
@@ -124,6 +128,7 @@ class Keeper implements Attachment {
   published(publication: Publication) {
     this.#session?.published(publication)
     this.#beginIfConfirmed()
+    this.#announceClaims()
   }
 
   refreshed() {
@@ -137,7 +142,7 @@ class Keeper implements Attachment {
   }
 
   async saved() {
-    if (this.#apart) await this.#returnIfAlone()
+    if (this.#apart) await this.#returnIfWelcome()
     if (!this.#session && !this.#isClosed) await new Promise<void>((resolve) => this.#waiting.push(resolve))
     await (this.#session?.saved() ?? this.#ended)
   }
@@ -161,7 +166,24 @@ class Keeper implements Attachment {
     this.#ended = this.#ended.then(() => sweep(this.device, this.#session?.owner, user).catch(this.client.report))
   }
 
+  /** Tabs that have left this one's group can come back, once its rows are those of their own claims. */
+  #announceClaims() {
+    const [{ core, ownership }, author] = [this.client, this.#binding?.author]
+    if (!author?.claims || author === this.#announced || !core.isLeading || ownership.isInDoubt || !this.#isFirst)
+      return
+    this.#announced = author
+    this.#announcements?.postMessage({ type: "leading", owner: this.#session!.owner, author })
+  }
+
+  get #isFirst(): boolean {
+    return this.#session?.owner === this.#ownerOf(this.#identity!)
+  }
+
   #hear(announcement: Announcement) {
+    if (announcement.type === "leading") {
+      if (announcement.owner === this.#ownerOf(this.#identity!)) this.#first = announcement.author
+      return
+    }
     const [{ refresh }, session] = [this.client, this.#session ?? this.#former]
     const isOwn = announcement.user !== undefined && announcement.user === session?.user
     if (announcement.type === "signed out") {
@@ -209,13 +231,19 @@ class Keeper implements Attachment {
     else if (user) this.#binding!.user ??= user
   }
 
-  /** A shape may filter by any claim that `user` leaves out, so a tab whose claims differ starts a group of its own. */
-  #admitLeader(leader: Author = {}, hasExpired: boolean): boolean {
-    const [{ token, dispatch }, { author = {}, samples }] = [this.client, this.#binding!]
+  /** This tab's claims that differ from a leader's, each with its path. */
+  #claimsUnlike(leader: Author) {
+    const [{ token }, { author = {}, samples }] = [this.client, this.#binding!]
     // If a token is no JWT, `user` alone says whose it is.
     const isOpaque = author.user !== undefined && !claimsOf(token.text)
     const counts = (path: string) => !isOpaque && mayChooseRows(path) && !(samples && isRestless(path, samples))
-    const own = differences(leader, author, counts).map((path) => [path, author.claims![path]])
+    return differences(leader, author, counts).map((path) => [path, author.claims![path]])
+  }
+
+  /** A shape may filter by any claim that `user` leaves out, so a tab whose claims differ starts a group of its own. */
+  #admitLeader(leader: Author = {}, hasExpired: boolean): boolean {
+    if (this.#isFirst) this.#first = leader
+    const own = this.#claimsUnlike(leader)
     if (own.length === 0) {
       this.#differsSince = undefined
       return true
@@ -223,30 +251,36 @@ class Keeper implements Attachment {
     // The client reports a token that fails.
     if (this.#differsSince === undefined) this.#sampleTokens(this.#binding!).catch(() => {})
     this.#differsSince ??= Date.now()
-    if (!hasExpired && Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) dispatch({ type: "copy" })
+    if (!hasExpired && Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) this.client.dispatch({ type: "copy" })
     else {
       this.#changeUser(`${this.#identity} ${JSON.stringify(own)}`, "leave")
       if (this.#session) this.#session.user = this.#user
       if (this.client.ownership.account) this.#apart = this.#session
-      void this.#returnIfAlone()
+      void this.#returnIfWelcome()
     }
     return false
   }
 
-  /** A reload looks for rows under the `user` alone, so the tab saves its own there once no other tab does. */
-  async #returnIfAlone() {
+  /** A reload looks for rows under the `user` alone, so the tab returns there once no tab with other claims does. */
+  async #returnIfWelcome() {
     const session = this.#apart
     if (!session || session !== this.#session) return
     const owners = await this.device.tabs!.owners().catch(() => undefined)
     if (session !== this.#session) return
-    if (!owners || owners.includes(this.#ownerOf(this.#identity!)) || session.isErased) {
+    const isAlone = owners && !owners.includes(this.#ownerOf(this.#identity!))
+    if (!(isAlone || this.#agreesWithFirst) || session.isErased) {
       clearTimeout(this.#timer)
-      this.#timer = setTimeout(() => this.#returnIfAlone(), RETURNING_INTERVAL)
+      this.#timer = setTimeout(() => this.#returnIfWelcome(), RETURNING_INTERVAL)
       return
     }
     this.#end("leave")
     this.#begin(this.#identity!)
     this.#session!.user = session.user
+  }
+
+  get #agreesWithFirst(): boolean {
+    if (!this.#first?.claims || !this.#binding?.author?.claims || this.client.ownership.isInDoubt) return false
+    return this.#claimsUnlike(this.#first).length === 0
   }
 
   #ownerOf(identity: string): string {
@@ -292,7 +326,7 @@ class Keeper implements Attachment {
   #begin(identity: string) {
     if (this.#isClosed) return
     clearTimeout(this.#timer)
-    this.#newClaims = this.#differsSince = undefined
+    this.#newClaims = this.#differsSince = this.#announced = undefined
     const owner = this.#ownerOf(identity)
     const admits = (user: string | undefined) => {
       this.client.token.checkUser()

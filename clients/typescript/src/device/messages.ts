@@ -33,9 +33,12 @@ export type Notice =
 
 /**
  * It goes to all the tabs of a store, whatever their claims or their build, so it can only gain fields and types. `user` is
- * whom a token names. A tab that signs out before it has had a token does not know that.
+ * whom a token names. A tab that signs out before it has had a token does not know that. A leader says what its claims are.
  */
-export type Announcement = { type: "signed in"; user: string } | { type: "signed out"; user?: string }
+export type Announcement =
+  | { type: "signed in"; user: string }
+  | { type: "signed out"; user?: string }
+  | { type: "leading"; owner: string; author: Author }
 
 /** Why a query has no result in the tab that leads. Unless it is final, that tab is trying again. */
 export interface Failure {
