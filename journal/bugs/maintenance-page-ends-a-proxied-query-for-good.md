@@ -29,3 +29,7 @@ A proxy's query still ends, until `refresh()`, if the page meets the first reque
 ## Test
 
 In `clients/typescript/test/network.test.ts`: "a query whose proxy has answered with … comes back for the same user". In `known-issues.test.ts`, "a proxy's query outlasts a maintenance page that meets its first sync" is expected to fail.
+
+## Second reading
+
+Reading found no fault. The limit for a deploy that causes a refetch now has its own expected failure: "a proxy's query outlasts a maintenance page and a refetch".

@@ -25,3 +25,7 @@ Refusing all redirects would break a proxy that only corrects its address.
 ## Test
 
 In `clients/typescript/test/network.test.ts`: "a query whose proxy has answered with … does not get the next user's rows". The redirect to another origin was also tried in Chromium, before and after the fix.
+
+## Second reading
+
+Outside a browser, the repeated request [made a refusal of a lost connection](one-reset-ends-a-query-behind-a-redirect.md).

@@ -390,6 +390,7 @@ export class Core {
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
     if (life.stage !== FETCHING) return
+    life.query.wasUnauthorized = false
     const described = messages.find(({ headers }) => headers.relations)?.headers.relations
     life.relations ??= described?.map(({ schema: _, ...relation }) => relation)
     life.groups ??= Groups.of(life.query.key, columnsIn(schema), life.query.spare)

@@ -39,7 +39,12 @@ export async function ask(fetch: Fetch, life: Asker, url: string, init: RequestI
   const read = async () => {
     const get = (redirect?: RequestRedirect) => fetch(url, { ...init, redirect, signal: request.signal })
     // A browser reports a redirect to a page of another origin as a failure of the network, unless it does not follow it.
-    const response = await get().catch((error) => (isProxied(query) ? get("manual") : Promise.reject(error)))
+    const response = await get().catch(async (error) => {
+      const response = isProxied(query) && (await get("manual"))
+      // Only a browser hides where it leads. Elsewhere the network really has failed.
+      if (!response || response.headers.has("location")) throw error
+      return response
+    })
     let text = ""
     await readText(response, (more) => {
       text += more

@@ -713,6 +713,34 @@ for (const [kind, redirect] of Object.entries(DIVERSIONS)) {
   })
 }
 
+story("a proxy that redirects is asked again after a failure of the network", async (world) => {
+  let failures = 3
+  // Outside a browser, a redirect that is not followed has its status.
+  const fetch = async (url: string, init: RequestInit) => {
+    if (init.redirect === "manual") return Response.redirect(PROXY, 307)
+    if (url.startsWith(PROXY) && failures-- > 0) throw new TypeError("fetch failed")
+    return world.engine.fetch(url, init)
+  }
+  world.start({ fetch })
+  const query = world.open("mine", { isProxied: true })
+  await world.run(10_000)
+  assert.equal(query.status, "live")
+})
+
+story("a first sync goes on although a token expires before each of its pages", async (world) => {
+  let requests = 0
+  const fetch = async (url: string, init: RequestInit) =>
+    url.includes("offset=") && requests++ % 2 === 0 ? new Response("", { status: 401 }) : world.engine.fetch(url, init)
+  world.database.commit(({ a }) => {
+    for (const id of "12345") a.rows.set(id, { id, owner: "ada", n: "1", note: null })
+  })
+  world.start({ fetch })
+  const query = world.open("mine")
+  await world.run(30_000)
+  assert.equal(query.status, "live")
+  assert(requests >= 4, "it had only one page")
+})
+
 story("a query whose proxy has refused a ticket comes back when it gives one", async (world) => {
   const query = world.open("mine", { isProxied: true })
   await world.agrees()
