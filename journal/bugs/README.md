@@ -4,7 +4,7 @@ This page has two lists: [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [t
 
 # The bugs of `e2cbe868`
 
-Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. [Searches of the first fixes](../searches-of-37179653.md) added the 23 in `cluster`, `devices` and `upkeep`, and [searches of the next](../searches-of-ccd6d130.md) the 23 in `serving`, `browsers` and `deploys`. Of those 238, **228 pass and 10 still fail.** Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
+Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. [Searches of the first fixes](../searches-of-37179653.md) added the 23 in `cluster`, `devices` and `upkeep`, and [searches of the next](../searches-of-ccd6d130.md) the 23 in `serving`, `browsers` and `deploys`. [The last searches](../searches-of-a105ae6d.md) added the 20 in `engine`, `pages` and `runbooks`. Of those 258, **249 pass and 9 still fail.** Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
 
 ## Fixed, with a script that now passes
 
@@ -50,6 +50,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A rebuilt index changed a table's key for good](reindex-changes-the-key-for-good.md): `assumptions/reindex-changes-the-key-for-good`
 - [A rolling restart failed requests behind nginx](rolling-restart-fails-requests-behind-nginx.md): `assumptions/rolling-restart-fails-requests-behind-nginx`
 - [Syncing a table stopped the subscription that fed it](syncing-a-table-stops-its-subscription.md): `assumptions/syncing-a-table-stops-its-subscription`
+- [Tokens with ES512 or `Ed25519` got a 401](valid-tokens-of-a-jwks-get-401.md): `assumptions/valid-tokens-of-a-jwks-get-401`
 - [Waiting for a position took twelve seconds](waiting-for-a-position-takes-twelve-seconds.md): `assumptions/waiting-for-a-position-takes-twelve-seconds`
 - [A guessed group was placed in byte order](guessed-group-is-placed-in-byte-order.md): `browsers/guessed-group-is-placed-in-byte-order`
 - [A lazy part of a server-rendered page went back](lazy-part-of-a-server-rendered-page-goes-back.md): `browsers/lazy-part-of-a-server-rendered-page-goes-back`
@@ -116,6 +117,11 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A write was posted to another tab's `url`](write-is-posted-to-another-tabs-url.md): `devices/write-is-posted-to-another-tabs-url`
 - [A write took an organization that its tab had not shown](write-takes-an-organization-that-its-tab-has-not-shown.md): `devices/write-takes-an-organization-that-its-tab-has-not-shown`
 - [A wrong clock threw away a saved write](wrong-clock-throws-away-a-saved-write.md): `devices/wrong-clock-throws-away-a-saved-write`
+- [A bad filter makes the engine query Postgres](bad-filter-makes-the-engine-query-postgres.md): `engine/bad-filter-makes-the-engine-query-postgres`
+- [One user's leaps exhausted a node's memory](one-users-leaps-exhaust-memory.md): `engine/one-users-leaps-exhaust-memory`
+- [Another shape's token vouched for a lapse](other-shapes-token-vouches-for-a-lapse.md): `engine/other-shapes-token-vouches-for-a-lapse`
+- [A window that grew as Postgres returned was refetched](window-that-grows-as-postgres-returns-is-refetched.md): `engine/window-that-grows-as-postgres-returns-is-refetched`
+- [A window that grew twice read its lapse](window-that-grows-twice-reads-its-lapse.md): `engine/window-that-grows-twice-reads-its-lapse`
 - [An audit trigger stopped all reads of Postgres](audit-trigger-stops-all-reads-of-postgres.md): `history/audit-trigger-stops-all-reads-of-postgres`
 - [An import outruns the store, and everybody refetches](import-outruns-the-store-and-everybody-refetches.md): `history/import-outruns-the-store-and-everybody-refetches`
 - [A NATS replica that had kept lost records led, and the stores started afresh](nats-replica-keeps-lost-records-and-leads.md): `history/nats-replica-keeps-lost-records-and-leads`
@@ -146,6 +152,13 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [`uninstall` failed with many partitions](uninstall-fails-with-many-partitions.md): `operator/uninstall-fails-with-many-partitions`
 - [An upgrade by logical replication stalled](upgrade-by-logical-replication-stalls.md): `operator/upgrade-by-logical-replication-stalls`
 - [An upgrade opened a table that was withheld](upgrade-opens-a-table-that-was-withheld.md): `operator/upgrade-opens-a-table-that-was-withheld`
+- [A caught error of a callback blocked all later writes](caught-error-of-a-callback-blocks-all-writes.md): `pages/caught-error-of-a-callback-blocks-all-writes`
+- [A guess brought back a deleted row, and a count was -1](guess-brings-back-a-deleted-row.md): `pages/guess-brings-back-a-deleted-row`
+- [A handler's `release` confirmed another request's refused write](handlers-release-confirms-a-refused-write.md): `pages/handlers-release-confirms-a-refused-write`
+- [A maintenance page ended a proxy's query for good](maintenance-page-ends-a-proxied-query-for-good.md): `pages/maintenance-page-ends-a-proxied-query-for-good`
+- [A rejection that a library wrapped blocked all later writes](rejection-that-a-library-wraps-blocks-all-writes.md): `pages/rejection-that-a-library-wraps-blocks-all-writes`
+- [A tab with a new role reloaded deleted rows](tab-with-a-new-role-reloads-deleted-rows.md): `pages/tab-with-a-new-role-reloads-deleted-rows`
+- [An undone edit lost its related rows](undone-edit-loses-its-related-rows.md): `pages/undone-edit-loses-its-related-rows`
 - [Changed limits reached only the node that was restarted](changed-limits-are-ignored-without-a-warning.md): `permissions/changed-limits-are-ignored-without-a-warning`
 - [The check against policies passed shapes that differ](check-against-rls-passes-shapes-that-differ.md): `permissions/check-against-rls-passes-shapes-that-differ`
 - [`shapes check` passed shapes that no client could get](check-passes-shapes-that-cannot-be-served.md): `permissions/check-passes-shapes-that-cannot-be-served`
@@ -189,6 +202,14 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 - [A node with a new database password gave a false reason](new-database-password-locks-a-node-out.md): `restores/new-database-password-locks-a-node-out`
 - [A restored server that took a listed name was never seen](restored-server-behind-a-listed-name-is-never-seen.md): `restores/restored-server-behind-a-listed-name-is-never-seen`
 - [Saved rows stayed hidden after a restore](saved-rows-stay-hidden-after-a-restore.md): `restores/saved-rows-stay-hidden-after-a-restore`
+- [The refusal for a role's time zone named no role](refusal-for-a-roles-zone-names-no-role.md): `runbooks/check-against-rls-fails-if-a-writer-has-a-zone`
+- [Clustering many tables stalled everybody](clustering-many-tables-stalls-everybody.md): `runbooks/clustering-many-tables-stalls-everybody`
+- [`shapes check` and `explain` failed on a prepared subscriber](commands-fail-on-a-prepared-subscriber.md): `runbooks/commands-fail-on-a-prepared-subscriber`
+- [A logical move changed a table's key for good](logical-move-changes-the-key-for-good.md): `runbooks/logical-move-changes-the-key-for-good`
+- [A publisher's engine hid a migration from its subscriber's](publishers-engine-hides-a-subscribers-migration.md): `runbooks/publishers-engine-hides-a-subscribers-migration`
+- [A role with a time zone for each tenant stopped the engine](roles-with-zones-stop-the-engine.md): `runbooks/roles-with-zones-stop-the-engine`
+- [After a canary, a rollback by restarts still ended in 503s](rollback-after-a-canary-is-still-refused.md): `runbooks/rollback-after-a-canary-is-still-refused`
+- [Refused requests made Postgres describe a table without limit](two-words-make-a-refusal-read-postgres.md): `runbooks/two-words-make-a-refusal-read-postgres`
 - [A count with a search made leaving a team late](count-with-a-search-makes-leaving-a-team-late.md): `searches/count-with-a-search-makes-leaving-a-team-late`
 - [Moving projects made filtered windows late](moving-projects-makes-filtered-windows-late.md): `searches/moving-projects-makes-filtered-windows-late`
 - [A lock is taken for a lapse of access](lock-is-taken-for-a-lapse-of-access.md): `serving/lock-is-taken-for-a-lapse-of-access`
@@ -249,6 +270,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 Each is fixed unless its file says otherwise. Many were caused by the first fix. Their scripts are not in the repository, which has a test in place of each.
 
 - [The advice for a truncated date was refused too](advice-for-a-truncated-date-is-refused.md)
+- [Another database at the same address took a log that had no leader](another-database-at-the-same-address-takes-the-log.md)
 - [A transaction of the app's stalled a load of PGlite](app-transaction-stalls-a-load-of-pglite.md)
 - [A filter on an array of a domain missed an item that Postgres rounds](array-of-a-domain-misses-a-rounded-item.md)
 - [An async `user` showed one user's pending writes to the next](async-user-shows-writes-to-the-next-user.md)
@@ -258,6 +280,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [The campaign excused too much, and had no permissions](campaign-excuses-too-much-and-has-no-permissions.md)
 - [A card that was moved during a search was in no column](card-moved-during-a-search-is-in-no-column.md)
 - [A check of the token spent a refresh token twice](check-of-the-token-spends-a-refresh-token-twice.md)
+- [The client outgrew 20 KB](client-outgrew-20-kb.md)
 - [A client stayed shut out of PGlite](client-stays-shut-out-of-pglite.md)
 - [A subscriber that began from a full copy stopped for ever](copied-subscriber-stops.md)
 - [A count by an enum ignored a guess that emptied its only group](count-by-an-enum-ignores-a-guess.md)
@@ -271,6 +294,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [At an upgrade, the doctor listed admitted tables among the withheld ones](doctor-calls-admitted-tables-withheld-at-an-upgrade.md)
 - [The doctor opened a withheld table once the engine's schema was dropped](doctor-forgets-what-was-withheld-with-the-schema.md)
 - [After the publication was lost, the doctor's SQL left every synced table refused](doctor-leaves-synced-tables-out-after-a-lost-publication.md)
+- [An early write sent live queries back to loading](early-write-sends-queries-back-to-loading.md)
 - [An effect that joins hears rows that Postgres never had](effect-that-joins-misses-exits.md)
 - [An emptied store confirmed a write that was never applied](emptied-store-confirms-a-write-that-was-never-applied.md)
 - [The engine's own time zone hid the server's](engines-own-zone-hides-the-servers.md)
@@ -293,6 +317,8 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [An imported policy gave every tenant's rows to a token with none](imported-policy-opens-every-tenant-to-a-token-with-none.md)
 - [An imported policy printed `json` as `jsonb`](imported-policy-prints-json-as-jsonb.md)
 - [The judges raised false alarms](judge-of-the-campaign-raises-false-alarms.md)
+- [Kestrel ended without a verdict](kestrel-ends-without-a-verdict.md)
+- [A key moved at the upgrade, or when its primary key became a unique constraint](key-moves-at-the-upgrade-or-when-its-primary-key-goes.md)
 - [A kill during a large import makes everybody refetch (open)](kills-during-an-import.md)
 - [Large numbers in JSON are rounded](large-numbers-in-json-are-rounded.md)
 - [A label at the end of an enum made its groups refetch](last-label-makes-groups-refetch.md)
@@ -301,27 +327,35 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A mark for `CLUSTER` that is taken back costs a refetch (open)](mark-for-cluster-that-is-taken-back-costs-a-refetch.md)
 - [A subscriber lost the shapes in force, or stopped at their next change](move-by-logical-replication-loses-the-shapes.md)
 - [A new node vouched for one that nobody could call](new-node-vouches-for-an-unreachable-one.md)
-- [A node that moves with a new file no longer follows its fellows](node-that-moves-with-a-new-file-leaves-its-fellows.md)
+- [A node that moves with a new file no longer followed its fellows](node-that-moves-with-a-new-file-leaves-its-fellows.md)
 - [A tab of the earlier build overtakes a new tab's writes](old-tab-overtakes-a-new-tabs-write.md)
 - [One locked table hides a revocation from PGlite](one-locked-table-hides-a-revocation-from-pglite.md)
 - [One odd text ended a count by text](one-odd-text-ends-a-count-by-text.md)
+- [One lost connection ended a query whose proxy redirects](one-reset-ends-a-query-behind-a-redirect.md)
 - [Ordinary on-demand filters were refused](ordinary-on-demand-filters-are-refused.md)
 - [An organization beside a counter was never noticed](organization-beside-a-counter-is-never-noticed.md)
 - [An outage began an incarnation for each replicated commit](outage-begins-an-incarnation-for-each-replicated-commit.md)
 - [An application's `project_id` got a 400](own-parameter-is-taken-for-a-synonym.md)
+- [Page sizes show a hidden column's length](page-sizes-show-a-hidden-columns-length.md)
 - [Saved rows were shown before anything said whose they were](pglite-answers-with-saved-rows-before-the-token.md)
 - [A PGlite store of `e2cbe868` was trusted once](pglite-store-of-e2cbe868-is-trusted-once.md)
+- [A physical copy brought its shapes along](physical-copy-brings-its-shapes-along.md)
 - [A client that polls without `live` was sent net changes long after its first sync](poller-is-sent-net-changes-long-after-its-first-sync.md)
 - [React showed a ready and empty list](react-shows-a-ready-and-empty-list.md)
 - [A ready join lacked its partners](ready-join-lacks-its-partners.md)
+- [In a large catalog, a plain `REINDEX` made clients refetch](rebuild-in-a-large-catalog-makes-clients-refetch.md)
 - [A browser could not read why it must refetch](refetch-reason-is-hidden-from-browsers.md)
+- [An effect was not told that its join had been refused](refused-join-tells-no-effect.md)
 - [An outbox of format 1 waited for a token with no issuer](released-outbox-is-not-delivered.md)
 - [A write of `e2cbe868` went with any token that is no JWT](released-write-goes-with-any-opaque-token.md)
 - [A renewed opaque token erased the saved rows in an outage](renewed-token-erases-saved-rows-in-an-outage.md)
 - [A returning user's new stream of subsets was told to refetch](returning-users-first-subset-refetches.md)
 - [After a canary, a rollback by restarts ended in 503s](rollback-after-a-canary-is-refused.md)
+- [A rollback to a lower revision kept serving the higher](rollback-to-a-lower-revision-keeps-the-higher.md)
+- [A handler's second run got the arguments that its first had changed](second-run-gets-changed-arguments.md)
 - [A second tab on PGlite lost saved writes](second-tab-on-pglite-loses-saved-writes.md)
 - [A server's rows outlasted a change of `user`](server-rendered-rows-outlast-a-change-of-user.md)
+- [A handler's SET LOCAL outlasted its own COMMIT](set-local-outlasts-a-handlers-commit.md)
 - [SIGHUP killed a node that takes no clients](sighup-kills-a-node-that-takes-no-clients.md)
 - [`SIGHUP` killed a node with no shapes](sighup-kills-a-node-with-no-shapes.md)
 - [A sign-out shut the next client out of PGlite](sign-out-shuts-the-next-client-out-of-pglite.md)
@@ -334,12 +368,17 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A staging cluster of three nodes took production's log](staging-cluster-takes-over-the-log.md)
 - [A standby brought back the file of its start](standby-brings-back-the-file-of-its-start.md)
 - [A subquery that combined a column with itself was served](subquery-that-combines-a-column-with-itself-is-served.md)
+- [A subscriber's outage was missed after a crash or a failover](subscribers-outage-is-missed-after-a-crash-or-a-failover.md)
 - [A subscriber's slot waited for the whole backlog of an outage](subscribers-slot-waits-for-the-whole-backlog.md)
+- [A migration that swaps names opens a hidden column](swapped-names-open-a-hidden-column.md)
 - [A tab showed the rows of another tab's organization](tabs-of-one-user-share-another-organizations-rows.md)
 - [Two tabs that could not save kept each other trying](tabs-spin-while-the-store-is-full.md)
+- [Tabs kept two connections after their claims agreed again](tabs-stay-apart-once-their-claims-agree.md)
 - [TanStack DB was ready and empty before it failed](tanstack-is-ready-and-empty-before-it-fails.md)
 - [The test of a new child raced the monitor](test-of-a-new-child-raced-the-monitor.md)
+- [A client's time filter reads beyond its budget](time-filter-reads-beyond-its-budget.md)
 - [A token with a time in it kept a slow query from loading](token-with-a-time-in-it-starves-a-slow-query.md)
+- [Two expired tokens ended a long first sync](two-expiries-end-a-first-sync.md)
 - [Two late offers make a signed client refetch](two-late-offers-make-a-signed-client-refetch.md)
 - [A standby kept leaving the only NATS server that was up](two-nats-servers-lost.md)
 - [A write that a failover undid was overtaken in another organization](undone-write-is-overtaken-in-another-organization.md)
@@ -366,7 +405,6 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [`admitted/refusal-shows-that-hidden-rows-are-large`](../../tests/known-issues/admitted/refusal-shows-that-hidden-rows-are-large.mjs) ([notes](refusal-shows-that-hidden-rows-are-large.md))
 - [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs) ([notes](updates-fail-after-pg-upgrade-to-18.md))
 - [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs) ([notes](generated-column-makes-the-applications-updates-fail.md))
-- [`assumptions/valid-tokens-of-a-jwks-get-401`](../../tests/known-issues/assumptions/valid-tokens-of-a-jwks-get-401.mjs) ([notes](valid-tokens-of-a-jwks-get-401.md))
 - The three bugs of [`pglite-sync`](pglite-after-a-cut-response.md), whose scripts are back in `operations`. No server can mend them.
 
 ## Not reached

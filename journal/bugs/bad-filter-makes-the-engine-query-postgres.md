@@ -1,6 +1,6 @@
 # A bad filter makes the engine query Postgres
 
-**Open.** A model's review of the core at `a105ae6d` found this. Its script is [`engine/bad-filter-makes-the-engine-query-postgres`](../../tests/known-issues/engine/bad-filter-makes-the-engine-query-postgres.mjs).
+**Open.** A model's review of the core at `a105ae6d` found this. Its script is `engine/bad-filter-makes-the-engine-query-postgres`.
 
 ## How it shows
 
