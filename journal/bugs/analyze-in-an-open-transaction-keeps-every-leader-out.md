@@ -18,7 +18,7 @@ The lock had two more uses. Leaders that begin together now take turns on the ro
 
 ## What is left
 
-A table's first use and an upgrade of the engine's schema still wait for such a transaction, since they alter tables that it has locked. The monitor's recheck of a table is put off too.
+A table's first use and an upgrade of the engine's schema still wait for such a transaction, since they alter tables that it has locked. The monitor's recheck of a table is put off too. The first two have expected failures in [`stalls.rs`](../../crates/postgres/tests/source/stalls.rs).
 
 ## Cost
 

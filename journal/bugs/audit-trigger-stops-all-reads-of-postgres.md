@@ -10,4 +10,6 @@ A model's test of the known issues at `e2cbe868` found it, with `history/audit-t
 
 A trigger that is `ENABLE ALWAYS`, or an installer that is no superuser, can still fail a read, with that error. The function is named only if it is PL/pgSQL and Postgres's messages are in English. We did not lend the trigger the database's search path, since a lesser role could then have code run as the installer.
 
+The first case has an expected failure in [`others_triggers.rs`](../../crates/postgres/tests/source/others_triggers.rs). The second has none: an engine that logs in as the tables' owner read them beside an ordinary trigger, and other installers were not tried.
+
 **Second reading.** A table with forced policies was read rightly beside an application's ordinary event trigger, for three kinds of role on Postgres 15 and 18.

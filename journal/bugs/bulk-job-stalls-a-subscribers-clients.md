@@ -22,7 +22,7 @@ The query that such a transaction already caused reads three more catalogs.
 
 ## What is left
 
-- The delay remains on a server with another tool's origin, such as pglogical's, or with such a trigger. It also remains for a transaction that writes to no synced table outside the subscriptions, such as a replicated one that begins with `TRUNCATE`.
+- The delay remains on a server with another tool's origin, such as pglogical's, or with such a trigger. It also remains for a transaction that writes to no synced table outside the subscriptions, such as a replicated one that begins with `TRUNCATE`. The other tool's origin has an expected failure in [`streamed.rs`](../../crates/postgres/tests/source/streamed.rs).
 - The query reads the present catalog. Such a replicated transaction is taken for a local one if its table leaves the subscription before the engine has read it.
 
 ## Tests

@@ -18,7 +18,7 @@ All three columns are text. The upgrade rewrites those small tables, and no clie
 
 A build of schema 35 works on the new schema. A leader of schema 36, which was never released, cannot read the kept shapes, so a change of them waits for its successor.
 
-Nothing at the publisher can mend a full copy that was made before the upgrade. On such a subscriber, if no engine runs there, run `TRUNCATE sharedview.judged, sharedview.inferred, sharedview.facts`.
+Nothing at the publisher can mend a full copy that was made before the upgrade. On such a subscriber, if no engine runs there, run `TRUNCATE sharedview.judged, sharedview.inferred, sharedview.facts`. The stop has an expected failure in [`subscribers.rs`](../../crates/postgres/tests/source/subscribers.rs), which gives the copy the earlier types.
 
 ## Tests
 

@@ -16,7 +16,7 @@ An aggregate on a channel refetches once it has had 4 MiB of pages inside one tr
 
 ## Cost
 
-An aggregate over millions of rows with no tallies may take longer to refetch than it would have taken to catch up. One whose user is charged for the bytes that it reads still catches up, since a refetch could spend that budget.
+An aggregate over millions of rows with no tallies may take longer to refetch than it would have taken to catch up. One whose user is charged for the bytes that it reads still catches up, since a refetch could spend that budget. That has an expected failure in [`aggregates.rs`](../../crates/serve/tests/serve/aggregates.rs).
 
 ## Test
 

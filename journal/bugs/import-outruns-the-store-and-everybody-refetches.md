@@ -20,7 +20,7 @@ Once the store is that far behind, later commits reach clients only at its pace,
 
 ## What is left
 
-A cluster has no such back-pressure, since its leader does not know how far the stores have read. By the code, an import that outruns every copy of a shard by `--replay-bytes` makes that shard's clients refetch. That has been neither run nor attempted.
+A cluster has no such back-pressure, since its leader does not know how far the stores have read. An import that outruns every copy of a shard by `--replay-bytes` makes that shard's clients refetch. An expected failure in [`store.rs`](../../crates/sharedview/tests/end_to_end/cluster/store.rs) shows it with a paused store. With the pause alone, 48 MB made a client refetch in most runs, and never with the default `--replay-bytes`. So that it always does, the test also empties what NATS has queued for the store, and restarts the leader. It then did in every run, and with the default size in none. No fix has been attempted.
 
 ## Tests
 

@@ -17,7 +17,7 @@ We did not grant every schema that the owners may use, since a database with a s
 
 ## What is left
 
-Reads still fail if a [name without a schema](#names-without-a-schema) is in a third schema, or in one where strangers may create objects, or in the function of extended statistics.
+Reads still fail if a [name without a schema](#names-without-a-schema) is in a third schema, or in one where strangers may create objects, or in the function of extended statistics. The third schema has an expected failure in [`readers.rs`](../../crates/postgres/tests/source/readers.rs).
 They also fail if planning evaluates a function that `PUBLIC` may not execute, or if the installer may not grant the schema's use.
 
 ## Test

@@ -18,7 +18,7 @@ An edge fails its check once it has been 5 s behind the log for 2 s, while one o
 
 ## Cost
 
-Lateness that all serve nodes share while idle is still a warning, since failing them all would help nobody. So is that of a few subscriptions. An edge whose own network is full still seems to be on time. If all edges are starved they get no new clients, but give up none. We did not repeat the first runs.
+Lateness that all serve nodes share while idle is still a warning, since failing them all would help nobody. So is that of a few subscriptions. An edge whose own network is full still seems to be on time. If all edges are starved they get no new clients, but give up none. We did not repeat the first runs. That edges give up no clients has an expected failure in [`relief.rs`](../../crates/cluster/tests/cluster/relief.rs), which tests only the rule.
 
 ## Test
 

@@ -20,7 +20,7 @@ Such plans read up to that many more rows of a large move, even if their filters
 
 ## What is left
 
-A larger move still makes a window with a rare filter read again, and the window then decides its waiting commits anew.
+A larger move still makes a window with a rare filter read again, and the window then decides its waiting commits anew. An expected failure in [`mass_moves.rs`](../../crates/engine/tests/engine/mass_moves.rs) shows that with 20,000 rows. With 10,000, its windows did not read again.
 
 ## Test
 

@@ -16,7 +16,7 @@ A failing node that hears such announcements now says so in its reason, with the
 
 ## Cost
 
-None. A node still has one peer secret, so changing it needs all nodes restarted together.
+None. A node still has one peer secret, so changing it needs all nodes restarted together. A new password without `--peer-secret` has an expected failure in [`peers.rs`](../../crates/sharedview/tests/end_to_end/cluster/peers.rs).
 
 ## Test
 

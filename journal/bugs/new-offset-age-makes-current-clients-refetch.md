@@ -16,7 +16,7 @@ It now always notes them. With no bound, the notes get sparser as they age, so s
 
 ## What is left
 
-Those notes are only in memory. If the bound first comes with a restart, clients can still refetch once. That case has no test.
+Those notes are only in memory. If the bound first comes with a restart, clients can still refetch once. It has an expected failure in [`tokens.rs`](../../crates/sharedview/tests/protocol/attacks/tokens.rs).
 
 ## Test
 

@@ -22,7 +22,7 @@ The first attempt read through the connection's usual transport, which charged t
 
 ## Second reading
 
-Another model sent 900 KB to seven routes in six ways each. Plain and chunked bodies, and those with a bad token, all got their answer with no reset. A connection is still reset if it passes the anonymous caller's 256 KiB first, as with 270 KB of headers, or with a 60 KB header on `POST /v1/channel`. So is a WebSocket that sends garbage. That was left, so `max_fails=0` is needed as well as the fix.
+Another model sent 900 KB to seven routes in six ways each. Plain and chunked bodies, and those with a bad token, all got their answer with no reset. A connection is still reset if it passes the anonymous caller's 256 KiB first, as with 270 KB of headers, or with a 60 KB header on `POST /v1/channel`. So is a WebSocket that sends garbage. That was left, so `max_fails=0` is needed as well as the fix. Huge headers have an expected failure in [`anonymous.rs`](../../crates/sharedview/tests/protocol/attacks/anonymous.rs).
 
 The test above fails against `e2cbe868`, and `nginx_uses_a_node_as_soon_as_it_is_back` fails without `max_fails=0`.
 

@@ -16,7 +16,7 @@ A spent budget does not stop a resume if the query's subscription is live on the
 
 ## Limits
 
-A node drops a subscription about a minute after its last client. A resume after that waits for the budget, even if the store has all its rows, since only the read would show that.
+A node drops a subscription about a minute after its last client. A resume after that waits for the budget, even if the store has all its rows, since only the read would show that. It has an expected failure in [`channels.rs`](../../crates/sharedview/tests/protocol/attacks/channels.rs), where a restart stands for the minute.
 
 ## Test
 

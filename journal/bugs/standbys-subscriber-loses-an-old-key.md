@@ -20,7 +20,7 @@ On those servers such a migration [can deadlock with a writer](../lock-order.md#
 
 ## What is left
 
-The weak lock remains for a database's first publication, on a server with no sign of a standby. A standby that is away then, with nothing to keep its WAL, and that decodes with a plugin which needs no publication, could still lose the key.
+The weak lock remains for a database's first publication, on a server with no sign of a standby. A standby that is away then, with nothing of its own to keep its WAL, can still lose the key. An expected failure in [`other_subscribers.rs`](../../crates/postgres/tests/source/other_subscribers.rs) shows the loss with `pgoutput`, for an update that spans the publication's commit.
 Always keeping writers out would close that. But an open writer then keeps the trigger from putting the identity back, and the migration's own update fails. `a_column_list_holds_up_neither_its_migration_nor_the_application` showed that, when a first version of this fix took the strong lock there by mistake.
 
 ## Test

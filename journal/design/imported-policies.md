@@ -35,4 +35,4 @@ Another model imported about 100 more policies, and compared three users' rows w
 
 `an_expiry_in_local_time_is_imported_only_from_a_database_in_utc` kept every assertion, and is stricter than before. It is right to pass over a comparison to which Postgres's planner gives no answer. But any internal error was passed over, and now only that one message is.
 
-One regression is open. The example of a text parameter is no longer `1`, so `shapes check` can only warn about a filter such as `nullif($1, '')::bool`, and misses a misspelt column after it.
+One regression is open. The example of a text parameter is no longer `1`, so `shapes check` can only warn about a filter such as `nullif($1, '')::bool`, and misses a misspelt column after it. It has an expected failure in [`shape_tools.rs`](../../crates/sharedview/tests/protocol/shape_tools.rs).

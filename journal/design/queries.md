@@ -100,6 +100,8 @@ The engine fails on a few rare rows that Postgres can handle:
 - [ordering](#what-it-costs) a text that has kilobytes of symbols in a row, or sorting by one of over 1 MiB in a collation;
 - a row on which the filter takes [too much work](#the-work-of-one-filter).
 
+A Georgian letter and a shift have expected failures in [`unusual_values.rs`](../../crates/sharedview/tests/protocol/unusual_values.rs).
+
 The engine also accepts a few things that Postgres refuses. They are `==`, and comparing two text columns whose collations differ but would give the same answer.
 It follows Postgres 18 even on Postgres 15, so it accepts casts of a jsonb `null`, infinite intervals, and numbers such as `1_000` and `0xff`.
 

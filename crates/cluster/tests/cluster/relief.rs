@@ -102,6 +102,14 @@ async fn known_issue_a_node_outside_the_balancer_takes_few_shares_although_it_ha
     assert!(shares <= 4, "{shares} shares went to nobody");
 }
 
+/// An edge gives up clients in no other way. These fail their checks, so they get no new ones, and they still slip.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no edge gave up a client")]
+async fn known_issue_edges_that_all_keep_slipping_give_up_some_clients() {
+    let (shares, _) = outcome_after(180 * SECOND, &[SLIPPING, SLIPPING], false, |_| false).await;
+    assert!(shares > 0, "no edge gave up a client");
+}
+
 #[tokio::test(start_paused = true)]
 async fn clients_that_wait_move_only_to_a_node_that_has_many_on_time() {
     for (others_wait, expected) in [(None, (0, false)), (Some(Duration::ZERO), (19, true))] {

@@ -218,11 +218,11 @@ fn moves_that_repeat_a_large_project_leave_little_for_the_log_to_wait_for() {
     }
 }
 
-/// The team has 4,000 tasks, and each window shows the latest five of the one in 400 that pass its filter. Ten commits
-/// each give the team a project with 2,000 more, or take it away. Returns how often a window read again.
-fn refills_under_filters(tuning: Tuning, is_backlog: bool) -> u64 {
+/// The team has twice `moved` tasks, and each window shows the latest five of the ten that pass its filter. Ten
+/// commits each give the team a project with `moved` more, or take it away. Returns how often a window read again.
+fn refills_under_filters(tuning: Tuning, moved: i64, is_backlog: bool) -> u64 {
     let node = &mut Node::tuned(Database::new(&TABLES), tuning.with_limits(LIMITS));
-    let tasks = (0..6000).map(|id| row(0, id, [i64::from(id % 3 == 0), id % 400]));
+    let tasks = (0..3 * moved).map(|id| row(0, id, [i64::from(id % 3 == 0), id % (moved / 5)]));
     node.log.extend(node.database.commit(tasks.chain([row(1, 0, [0, 0]), row(2, 0, [0, 0])]), usize::MAX));
     node.follow_all();
     for wanted in 0..20 {
@@ -243,9 +243,15 @@ fn refills_under_filters(tuning: Tuning, is_backlog: bool) -> u64 {
 #[test]
 fn filtered_windows_do_not_read_again_for_a_move_of_some_thousand_rows() {
     for is_backlog in [false, true] {
-        assert_eq!(refills_under_filters(Tuning::default(), is_backlog), 0);
+        assert_eq!(refills_under_filters(Tuning::default(), 2000, is_backlog), 0);
         let mut sparing_nothing = Tuning::default();
         sparing_nothing.local_rows = Threshold::new(1);
-        assert!(refills_under_filters(sparing_nothing, is_backlog) >= 20);
+        assert!(refills_under_filters(sparing_nothing, 2000, is_backlog) >= 20);
     }
+}
+
+#[test]
+#[should_panic(expected = "windows read again")]
+fn known_issue_nor_do_they_for_a_move_of_twenty_thousand() {
+    assert_eq!(refills_under_filters(Tuning::default(), 20_000, false), 0, "windows read again");
 }

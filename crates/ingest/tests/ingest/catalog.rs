@@ -187,6 +187,18 @@ async fn a_deletion_that_finds_the_list_full_deletes_every_shape_and_keeps_the_t
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a shape that nobody deleted must refetch")]
+async fn known_issue_a_deletion_that_finds_the_list_full_spares_the_other_shapes() {
+    let (world, leader, reader) = World::running(config()).await;
+    let deleted_at = |query| reader.seen().catalog.tables[&TASKS].deleted_at(query);
+    let delete = |query| SourceEvent::CatalogEvent(CatalogEvent::ShapeDeleted(TASKS, Some(query)));
+    reader.reach(world.database.commit((1..=1024).map(delete))).await;
+    let before = deleted_at(5000);
+    reader.reach(leader.delete_shape(TASKS, Some(0)).await.unwrap()).await;
+    assert_eq!(deleted_at(5000), before, "a shape that nobody deleted must refetch");
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletions_that_race_for_the_last_places_keep_the_table() {
     let (world, leader, reader) = World::running(config()).await;
     let table = || Arc::clone(&reader.seen().catalog.tables[&TASKS]);

@@ -60,8 +60,35 @@ async fn so_does_one_that_is_decoded_on_a_standby(options: PostgresOptions) -> R
     if options.version < 16 {
         return Ok(());
     }
+    let (postgres, standby, _follower) = with_a_subscribed_standby(options, SCHEMA).await?;
+    update_across_commit(&postgres, COLUMN_LIST, "").await?;
+    until(&standby, "SELECT id = 2 FROM t").await?;
+    assert_eq!(have_old_keys(&standby).await?, [true]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the update has lost its old key")]
+async fn known_issue_so_does_one_at_the_first_publication_while_the_standby_is_away() {
+    let schema = format!("{SCHEMA}; DROP PUBLICATION other");
+    let (postgres, mut standby, _follower) =
+        with_a_subscribed_standby(PostgresOptions::default(), &schema).await.unwrap();
+    standby.stop().await;
+    let is_away =
+        "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL)";
+    until(&postgres, is_away).await.unwrap();
+    update_across_commit(&postgres, "CREATE PUBLICATION other FOR TABLE t (id)", "").await.unwrap();
+    standby.restart().await.unwrap();
+    until(&standby, "SELECT id = 2 FROM t").await.unwrap();
+    assert_ne!(have_old_keys(&standby).await.unwrap(), [false], "the update has lost its old key");
+}
+
+async fn with_a_subscribed_standby(
+    options: PostgresOptions,
+    schema: &str,
+) -> Result<(Postgres, Postgres, Follower)> {
     let mut postgres = Postgres::start_with(options.set("hot_standby_feedback", "on")).await?;
-    postgres.execute(SCHEMA).await?;
+    postgres.execute(schema).await?;
     let standby = postgres.replica().await?;
     let mut follower = Follower::open(&postgres.url(), Default::default()).await?;
     follower.join("t").await?;
@@ -71,10 +98,7 @@ async fn so_does_one_that_is_decoded_on_a_standby(options: PostgresOptions) -> R
         subscribed = standby.execute(SUBSCRIBE) => subscribed?,
         failed = until(&postgres, keep_logging) => failed?,
     }
-    update_across_commit(&postgres, COLUMN_LIST, "").await?;
-    until(&standby, "SELECT id = 2 FROM t").await?;
-    assert_eq!(have_old_keys(&standby).await?, [true]);
-    Ok(())
+    Ok((postgres, standby, follower))
 }
 
 /// A standby that has no physical slot does not show on its primary while it restarts, or while it reads an archive.

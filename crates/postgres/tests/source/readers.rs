@@ -325,3 +325,19 @@ async fn sync_without_rights_for_public(options: PostgresOptions, migration: &st
     assert!(postgres.connect().await?.query(readers, &[]).await?.is_empty());
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "twice(integer) does not exist")]
+async fn known_issue_an_indexs_function_may_leave_out_a_third_schema() {
+    let schema = "CREATE SCHEMA tools; ALTER DATABASE postgres SET search_path = public, tools;
+        CREATE FUNCTION tools.twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END';
+        CREATE FUNCTION wrapper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT tools.twice($1)';
+        CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX ON t (wrapper(id))";
+    let (postgres, mut follower) = start(PostgresOptions::default(), schema).await.unwrap();
+    let unqualified =
+        "CREATE OR REPLACE FUNCTION wrapper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT twice($1)';
+        INSERT INTO t VALUES (1); TABLE t";
+    postgres.execute(unqualified).await.map_err(drop).expect("the application cannot use the table");
+    follower.join("t").await.unwrap();
+    assert_eq!(follower.scan("t").await.unwrap(), ["1"]);
+}

@@ -1,9 +1,12 @@
 //! What holds the stream up, or slows it down, must not go on doing so.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use sv_model::Position;
 use sv_postgres::{Config, PostgresSource};
-use sv_testbed::PostgresOptions;
+use sv_testbed::{Postgres, PostgresOptions};
+use tokio::time::timeout;
 
 use crate::follower::{Follower, LIMIT, source_config, start};
 
@@ -132,4 +135,48 @@ async fn the_stream_passes_what_an_open_transaction_has_left_unflushed(
         anyhow::Ok(())
     };
     tokio::time::timeout(LIMIT, rounds).await?
+}
+
+/// Whether the work succeeds while such a transaction is open. It must succeed afterwards.
+async fn passes_an_open_analyze(postgres: &Postgres, mut work: impl AsyncFnMut() -> Result<()>) -> bool {
+    let job = postgres.connect().await.unwrap();
+    job.batch_execute("BEGIN; ANALYZE").await.unwrap();
+    let mut first = Box::pin(work());
+    let early = timeout(Duration::from_secs(5), &mut first).await;
+    job.batch_execute("COMMIT").await.unwrap();
+    match early {
+        Ok(Ok(())) => return true,
+        Ok(Err(_)) => {
+            drop(first);
+            work().await.unwrap();
+        }
+        Err(_) => {
+            if first.await.is_err() {
+                work().await.unwrap();
+            }
+        }
+    }
+    false
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the first sync waited")]
+async fn known_issue_a_table_joins_while_a_transaction_that_analyzed_every_table_is_open() {
+    let (postgres, mut follower) = start(PostgresOptions::default(), TABLE).await.unwrap();
+    assert!(
+        passes_an_open_analyze(&postgres, async || follower.join("t").await).await,
+        "the first sync waited"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the upgrade waited")]
+async fn known_issue_the_engines_schema_is_upgraded_while_such_a_transaction_is_open() {
+    let (postgres, follower) = start(PostgresOptions::default(), TABLE).await.unwrap();
+    follower.stop(&postgres).await.unwrap();
+    let earlier = "ALTER TABLE sharedview.facts ALTER message TYPE json USING message::json;
+        COMMENT ON SCHEMA sharedview IS 'version 35, checksum 0'";
+    postgres.execute(earlier).await.unwrap();
+    let upgrade = async || Follower::open(&postgres.url(), Default::default()).await.map(drop);
+    assert!(passes_an_open_analyze(&postgres, upgrade).await, "the upgrade waited");
 }

@@ -519,3 +519,16 @@ async fn only_what_a_subscription_can_have_written_is_asked_for_whole(
     assert!(read_after("INSERT INTO u VALUES (2)", 7).await.is_err_and(is_doubt));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "may have been replicated")]
+async fn known_issue_a_local_transaction_is_decoded_once_beside_another_tools_origin() {
+    let (postgres, follower) = start(PostgresOptions::default()).await.unwrap();
+    follower.stop(&postgres).await.unwrap();
+    postgres.execute("SELECT pg_replication_origin_create('pglogical')").await.unwrap();
+    postgres.execute(&format!("{PADDING}; {}", insert(1, 1))).await.unwrap();
+    let end = Position(postgres.end_of_log().await.unwrap());
+    postgres.execute(&insert(2, 2)).await.unwrap();
+    let source = PostgresSource::new(source_config(postgres.url())).unwrap();
+    events(&source, &Catalog::default(), end).await.unwrap();
+}

@@ -173,6 +173,20 @@ async fn a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it(
 
 /// It has the rows of the engine's tables, and compares every column to find one that the publisher changes.
 async fn a_subscriber_that_began_from_a_full_dump_goes_on(options: PostgresOptions) -> Result<()> {
+    subscribe_from_a_full_dump(options, "").await
+}
+
+/// The copy has the types of SQL schema 35, and no engine runs there to upgrade them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the subscription has stopped")]
+async fn known_issue_a_subscriber_that_began_from_an_earlier_releases_full_dump_goes_on() {
+    let earlier = "ALTER TABLE sharedview.judged ALTER snapshot TYPE pg_snapshot USING snapshot::pg_snapshot;
+        ALTER TABLE sharedview.inferred ALTER migration TYPE json USING migration::json;
+        ALTER TABLE sharedview.facts ALTER message TYPE json USING message::json";
+    subscribe_from_a_full_dump(PostgresOptions::default(), earlier).await.unwrap();
+}
+
+async fn subscribe_from_a_full_dump(options: PostgresOptions, on_the_copy: &str) -> Result<()> {
     let ((publisher, follower), subscriber) =
         tokio::try_join!(start(dumpable(options.clone()), TABLE), Postgres::start_with(options))?;
     follower.stop(&publisher).await?;
@@ -181,6 +195,7 @@ async fn a_subscriber_that_began_from_a_full_dump_goes_on(options: PostgresOptio
     publisher.execute(rows).await?;
     let copy = format!("pg_dump --no-privileges --no-owner | psql -p {}", subscriber.port());
     assert_eq!(publisher.shell(&copy).await?, [""; 0]);
+    subscriber.execute(on_the_copy).await?;
     let subscribe = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", publisher.url());
     subscriber.execute(&format!("{subscribe} WITH (copy_data = false, disable_on_error)")).await?;
 

@@ -1,6 +1,6 @@
 //! An aggregate on a channel refetches, where that costs less than what it has missed.
 
-use sv_query::{Grouping, Shape};
+use sv_query::{Grouping, Origin, Shape};
 use sv_serve::{Admitted, Channel, Config, Received, Refusal, Resumption, Subscription, Update, admit};
 
 use crate::channels::Tasks;
@@ -67,34 +67,51 @@ async fn rows_before_refetch(projects: i64) -> usize {
     }
 }
 
+/// A user joins or leaves a team with so many tasks. Returns the pages that the channel waited for, and whether the
+/// count then refetched.
+async fn pages_of_a_move(shape: Shape, tasks: i64, change: i64) -> (usize, bool) {
+    const PAGE_BYTES: usize = 1 << 20;
+    let world = kestrel();
+    world.commit((0..50).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    world.commit((0..tasks).map(|id| put(TASKS, id, id % 50, i64::from(id % 1001 == 0))));
+    world.commit([put(MEMBERS, 1, 1, -change)]);
+    let config = Config { page_bytes: PAGE_BYTES, buffer_bytes: 1 << 20, ..Config::default() };
+    let serve = world.serve(config).await;
+    let sync = async |it: Subscription, handle| {
+        Ok(Resumption { received: Received::Through(it.head()), handle: Some(handle), ..NEW })
+    };
+    let (client, mut channel) =
+        (admit(&serve, &shape, &NEW, sync).await.unwrap(), Channel::open(&serve).unwrap());
+    channel.resume(0, Tasks(serve.clone(), shape), client);
+    channel.next().await.unwrap();
+    let (moved, mut pages) = (world.commit([put(MEMBERS, 1, 1, change)]), 0);
+    let is_refetched = loop {
+        match channel.next().await.unwrap() {
+            Update::Changes(_, Some(checkpoint)) if checkpoint.position >= moved => break false,
+            Update::Changes(changes, _) => pages += changes.len(),
+            Update::Ended(_, end) => break end.refusal == Refusal::Refetch("too_far_behind"),
+        }
+    };
+    (pages, is_refetched)
+}
+
 /// It has no tallies, since nobody else has its filter, and hardly any of the team's rows give it an event.
 #[tokio::test(start_paused = true)]
 async fn one_with_a_search_holds_up_its_channel_for_only_some_pages_of_a_large_move() {
-    const PAGE_BYTES: usize = 1 << 20;
     for (tasks, change) in [(10_000, 1), (150_000, 1), (150_000, -1)] {
         let filter = format!("{} NARROWED BY assignee > 0", visible_to(1));
-        let (world, shape) = (kestrel(), counted(&filter, "count(*)"));
-        world.commit((0..50).map(|project| put(TEAM_PROJECTS, project, 1, project)));
-        world.commit((0..tasks).map(|id| put(TASKS, id, id % 50, i64::from(id % 1001 == 0))));
-        world.commit([put(MEMBERS, 1, 1, -change)]);
-        let config = Config { page_bytes: PAGE_BYTES, buffer_bytes: 1 << 20, ..Config::default() };
-        let serve = world.serve(config).await;
-        let sync = async |it: Subscription, handle| {
-            Ok(Resumption { received: Received::Through(it.head()), handle: Some(handle), ..NEW })
-        };
-        let (client, mut channel) =
-            (admit(&serve, &shape, &NEW, sync).await.unwrap(), Channel::open(&serve).unwrap());
-        channel.resume(0, Tasks(serve.clone(), shape), client);
-        channel.next().await.unwrap();
-        let (moved, mut pages) = (world.commit([put(MEMBERS, 1, 1, change)]), 0);
-        let is_refetched = loop {
-            match channel.next().await.unwrap() {
-                Update::Changes(_, Some(checkpoint)) if checkpoint.position >= moved => break false,
-                Update::Changes(changes, _) => pages += changes.len(),
-                Update::Ended(_, end) => break end.refusal == Refusal::Refetch("too_far_behind"),
-            }
-        };
+        let (pages, is_refetched) = pages_of_a_move(counted(&filter, "count(*)"), tasks, change).await;
         assert!(pages <= 4, "{pages} pages of {tasks} tasks");
         assert_eq!(is_refetched, tasks > 10_000);
     }
+}
+
+/// A value that the client chose has its user charged for the bytes that are read.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the channel waited for")]
+async fn known_issue_so_does_one_whose_user_is_charged_for_bytes() {
+    let mut shape = counted(&format!("{} AND assignee > $1", visible_to(1)), "count(*)");
+    (shape.params, shape.origins) = ([(1, "0".into())].into(), [(1, Origin::Client)].into());
+    let (pages, _) = pages_of_a_move(shape, 150_000, 1).await;
+    assert!(pages <= 4, "the channel waited for {pages} pages");
 }

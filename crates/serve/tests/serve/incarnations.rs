@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::poll;
 use sv_model::Incarnation;
 use sv_serve::{Config, Received, Refusal, Resumption, admit};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, put, visible_to};
 use crate::world::shape;
@@ -148,4 +148,26 @@ async fn known_issue_a_promotion_makes_a_client_resume_though_its_node_is_up() {
     };
     assert_eq!(chunk.unwrap().events.len(), 1);
     assert_eq!(world.0.lock().reads, 0, "it had to resume from the store");
+}
+
+/// A change of the shapes waits in `pass_source`, and is tried again as soon as that fails.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it still waits for the old primary's position")]
+async fn known_issue_a_promotion_ends_a_wait_for_commits_that_it_has_lost() {
+    let world = kestrel();
+    let serve = world.serve(Config::default()).await;
+    let last = world.commit([]);
+    sleep(SECOND).await;
+    world.0.lock().held_back = Some(Vec::new());
+    world.0.lock().commit_after(1000);
+    let mut passed = pin!(serve.pass_source(serve.epoch().unwrap()));
+    assert!(timeout(SECOND / 2, &mut passed).await.is_err());
+    {
+        let mut source = world.0.lock();
+        (source.held_back, source.database.position) = (None, last);
+        source.begin_incarnation(NEXT);
+    }
+    sleep(SECOND / 2).await;
+    timeout(SECOND, serve.pass_source(serve.epoch().unwrap())).await.unwrap().unwrap();
+    assert!(timeout(SECOND, passed).await.is_ok(), "it still waits for the old primary's position");
 }

@@ -199,6 +199,22 @@ async fn a_typo_in_a_new_file_stops_a_start_and_nothing_else_does() -> Result<()
     Ok(())
 }
 
+/// Only the engine's schema tells such a node that its file may be old, and that schema's name is not the bare `--name`.
+#[tokio::test]
+async fn a_node_with_a_name_and_an_empty_directory_starts_although_a_migration_broke_a_shape() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (_file, flags) = file_of(LOOSE)?;
+    let mut engine =
+        Engine::start_with(flags.flag("--database-url", postgres.url()).flag("--name", "app")).await?;
+    postgres.execute("ALTER TABLE tasks DROP owner").await?;
+    engine.wipe()?;
+    engine.restart().await?;
+    warns(&engine, "line 3: mine: column").await?;
+    assert_eq!(rows(&engine, "kept").await?, [1, 2]);
+    Ok(())
+}
+
 #[tokio::test]
 async fn neither_a_late_deploy_nor_a_standby_undoes_a_tightening() -> Result<()> {
     let postgres = Postgres::start().await?;

@@ -404,6 +404,16 @@ async fn the_check_names_the_line_of_each_mistake_and_each_scan() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "line 1: a: it cannot be checked")]
+async fn known_issue_the_check_finds_a_misspelt_column_after_a_parameter_that_is_cast_to_bool() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute(SCHEMA).await.unwrap();
+    let shapes = r#"shapes.a = { table = "issues", where = "nullif($1, '')::bool AND teem = 1", params = [{ claim = "admin" }] }"#;
+    let (succeeded, said) = with_file(&postgres, shapes, &["shapes", "check"]);
+    assert!(!succeeded && said.contains(r#"column "teem" does not exist"#), "{said}");
+}
+
+#[tokio::test]
 async fn a_time_with_a_capital_m_is_not_taken_for_months() {
     let postgres = Postgres::start().await.unwrap();
     postgres.execute(SCHEMA).await.unwrap();

@@ -242,3 +242,27 @@ async fn known_issue_a_label_at_the_end_of_an_enum_keeps_the_name_of_a_windows_s
         page = next;
     }
 }
+
+/// Requires the only row, which Postgres finds with this filter.
+async fn finds_as_postgres_does(filter: &str) {
+    let sql = r#"CREATE TABLE words (id int PRIMARY KEY, word text COLLATE "und-x-icu", bits int);
+        INSERT INTO words VALUES (1, 'ა', 32)"#;
+    let world = World::new(sql, &[]).await;
+    let postgres = world.postgres.connect().await.unwrap();
+    assert_eq!(postgres.query(&format!("SELECT FROM words WHERE {filter}"), &[]).await.unwrap().len(), 1);
+    let page = world.shape(&format!("table=words&where={}&offset=-1", encoded(filter))).await;
+    assert_eq!(page.status, 200, "{}", page.text());
+    assert_eq!(ids(&page.messages()), [1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the filter fails on a row")]
+async fn known_issue_a_filter_changes_the_case_of_a_georgian_letter() {
+    finds_as_postgres_does("upper(word) IN ('ა', 'Ა')").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the filter fails on a row")]
+async fn known_issue_a_filter_shifts_an_integer_by_its_whole_width() {
+    finds_as_postgres_does("(id << bits) >= 0").await;
+}

@@ -78,3 +78,26 @@ async fn nodes_with_every_role_join_over_tls_and_one_with_another_secret_does_no
     assert!(cluster.ingest.iter().chain([&stranger]).all(|node| !node.log().contains(SECRET)));
     Ok(())
 }
+
+/// With no `--peer-secret`, the peer secret is made from the database's URL.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "some nodes have another peer secret")]
+async fn known_issue_a_node_with_a_new_database_password_joins_those_that_have_the_old() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute("CREATE ROLE rotated SUPERUSER LOGIN PASSWORD 'new'").await.unwrap();
+    let engine = EngineOptions::default().flag("--secret", SECRET);
+    let options = ClusterOptions { nats_servers: 1, ingest: 0, store: 0, serve: 0, ..Default::default() };
+    let mut cluster = Cluster::start(&postgres.url(), options).await.unwrap();
+    cluster.ingest.push(cluster.spawn_with("ingest,store,serve", engine.clone()).unwrap());
+    cluster.wait_until_healthy().await.unwrap();
+
+    let rotated = format!("postgres://rotated:new@127.0.0.1:{}/postgres", postgres.port());
+    let node = cluster.spawn_with("serve", engine.flag("--database-url", rotated)).unwrap();
+    let settled = async || {
+        let (status, body) = node.get(&format!("/v1/health?secret={SECRET}")).await?;
+        ensure!(status == 200 || body.contains("peer secret"));
+        Ok((status, body))
+    };
+    let (status, body) = eventually("a verdict", PATIENCE, settled).await.unwrap();
+    assert_eq!(status, 200, "{body}");
+}

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use sv_checker::{Refetches, Transport, now};
-use sv_testbed::{ClusterOptions, eventually};
+use sv_checker::{Capture, Refetches, Transport, now};
+use sv_testbed::{Cluster, ClusterOptions, Postgres, eventually};
 use tokio::time::{sleep, timeout};
 
 use super::{Stage, small, total};
-use crate::scene::{PATIENCE, catch_up, visible_to};
+use crate::scene::{PATIENCE, Scene, TEAMS, catch_up, header, visible_to};
 
 const READ_FROM_SOURCE: &str = "sharedview_source_groups_read_total";
 
@@ -177,4 +177,71 @@ async fn of_two_nodes_with_copies_of_one_disk_one_stops_and_comes_back_under_a_n
     stage.scene.excuse(from, Refetches::None);
     assert_eq!(stage.judge().await?.refetches, 0);
     Ok(())
+}
+
+/// A pause stands for a disk that is slower than the import.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the import has outrun the store")]
+async fn known_issue_an_import_waits_for_the_only_copy_of_a_shard() {
+    assert_eq!(resume_after_an_import().await.unwrap(), 200, "the import has outrun the store");
+}
+
+/// Returns 200 if a client that was away gets past the import, and 409 if it must refetch.
+async fn resume_after_an_import() -> Result<u16> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TEAMS).await?;
+    let capture = Capture::begin(&postgres.url()).await?;
+    let engine = small().engine.flag("--replay-bytes", "4MiB").flag("--peer-patience", "10m");
+    let cluster = Cluster::start(
+        &postgres.url(),
+        ClusterOptions { store: 1, serve: 1, engine, proxied: true, ..small() },
+    )
+    .await?;
+    cluster.wait_until_placed(1).await?;
+    let mut scene = Scene::around(cluster.serve_urls(), cluster, postgres, capture)?;
+    let (handle, offset) = scene.place(&visible_to(1)).await?;
+    let is_dropped = || async {
+        ensure!(scene.engine.serve[0].metric("sharedview_subscriptions").await? == 0.0);
+        Ok(())
+    };
+    eventually("the subscription's end", PATIENCE, is_dropped).await?;
+
+    scene.engine.store[0].pause();
+    // The log cannot compress this text.
+    let rows =
+        "SELECT 1000 + n, 99, (SELECT string_agg(md5(n || ' ' || k), '') FROM generate_series(1, 32) k)";
+    let mut head = 0;
+    for from in (0..48_000).step_by(1000) {
+        head = scene
+            .commit(&format!("INSERT INTO tasks {rows} FROM generate_series({from}, {from} + 999) n"))
+            .await?;
+    }
+    let source = scene.postgres.connect().await?;
+    let is_saved = || async {
+        let slots = format!(
+            "SELECT FROM pg_replication_slots WHERE slot_name ^@ 'sharedview' AND confirmed_flush_lsn - '0/0' < {head} - 100000"
+        );
+        ensure!(source.query(&slots, &[]).await?.is_empty());
+        Ok(())
+    };
+    // A leader that waited for the store would not get there.
+    _ = eventually("the import to be saved", PATIENCE, is_saved).await;
+    // A larger import would also overflow what NATS queues for the store, and what the leader remembers.
+    scene.engine.store[0].nats_proxies[0].reset();
+    scene.engine.ingest[0].restart().await?;
+    scene.engine.store[0].resume();
+    let answered = || async {
+        let mut offset = offset.clone();
+        while offset.split('_').next().unwrap().parse::<u64>()? < head {
+            let page = scene.ask("GET", &visible_to(1), &[("handle", &handle), ("offset", &offset)]).await?;
+            if page.status() == 409 {
+                return Ok(409);
+            }
+            let next = header(&page, "electric-offset")?;
+            ensure!(next != offset, "the node is at {offset}");
+            offset = next;
+        }
+        Ok(200)
+    };
+    eventually("an answer", PATIENCE, answered).await
 }

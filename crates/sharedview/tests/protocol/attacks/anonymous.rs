@@ -147,6 +147,17 @@ async fn a_request_that_is_refused_before_its_body_is_read_does_not_reset_the_co
 }
 
 #[tokio::test]
+#[should_panic(expected = "the connection was reset")]
+async fn known_issue_nor_does_one_with_huge_headers() {
+    let world = world(&["--jwt-secret", KEY]).await;
+    let mut socket = send(world.engine.port(), b"GET /v1/health HTTP/1.1\r\nhost: localhost\r\nx: ").await;
+    // This is more than the sockets' buffers take.
+    let rest = [&vec![b'x'; 64 << 20][..], b"\r\n\r\n"].concat();
+    timeout(PATIENCE, socket.write_all(&rest)).await.unwrap().expect("the connection was reset");
+    assert_eq!(read_status(&mut socket).await, 431);
+}
+
+#[tokio::test]
 async fn neither_preflights_nor_one_token_can_fill_a_node() {
     let world = world(&["--jwt-secret", KEY, "--max-connections", "120"]).await;
     let port = world.engine.port();

@@ -136,14 +136,19 @@ async fn a_clients_next_channel_frees_the_requests_of_its_former_one() {
     assert_eq!(Channel::open(&world.client, Transport::WebSocket, &[long]).await.close_code().await, 1002);
 }
 
-#[tokio::test]
-async fn a_spent_budget_stops_only_a_resume_that_needs_rows_to_be_read() {
+/// The rows of topic 3 spend a user's budget.
+async fn world_of_topics() -> (World, tempfile::NamedTempFile) {
     let shapes = "limits = { source_bytes_per_user = '10KB' }
         shapes.topic = { table = 'posts', where = 'topic = $1', params = [{ request = 'topic' }] }";
     let posts =
         "CREATE TABLE posts (id int PRIMARY KEY, topic int, body text); CREATE INDEX ON posts (topic);
         INSERT INTO posts VALUES (1, 1, ''), (2, 2, ''), (3, 3, repeat('x', 300000))";
-    let (world, _file) = world_with(shapes, posts, &["--jwt-secret", KEY]).await;
+    world_with(shapes, posts, &["--jwt-secret", KEY]).await
+}
+
+#[tokio::test]
+async fn a_spent_budget_stops_only_a_resume_that_needs_rows_to_be_read() {
+    let (world, _file) = world_of_topics().await;
     let (me, url) = (user(&world, json!({})), |topic| format!("/v1/shapes/topic?topic={topic}"));
     // The node knows as little of this user's queries as when their last request was over a minute ago.
     let mut entries = Vec::new();
@@ -163,6 +168,29 @@ async fn a_spent_budget_stops_only_a_resume_that_needs_rows_to_be_read() {
     assert_eq!((Vec::from_iter(&channel.members), &channel.ended[&2]["status"]), (vec![&1], &json!(429)));
     world.sql("UPDATE posts SET body = 'new' WHERE id = 1").await;
     assert_eq!(channel.changes().await.rows(), [(1, vec![1])]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "\"status\":429")]
+async fn known_issue_nor_does_it_stop_one_whose_rows_only_the_store_has() {
+    let (mut world, _file) = world_of_topics().await;
+    let url = |topic, offset| format!("/v1/shapes/topic?topic={topic}&offset={offset}");
+    let synced = user(&world, json!({})).get(&url(1, "-1")).await;
+    // As after a minute away, the node has no subscription, and has forgotten the user's request.
+    world.engine.stop().await.unwrap();
+    world.engine.restart().await.unwrap();
+    let me = user(&world, json!({}));
+    assert_eq!(me.get(&url(3, "-1")).await.status, 200);
+    let is_spent = async { while me.get(&url(4, "-1")).await.status != 429 {} };
+    timeout(PATIENCE, is_spent).await.unwrap();
+
+    let shapes = [entry(1, "/v1/shapes/topic?topic=1", &synced)];
+    let open = json!({ "type": "open", "token": token(json!({})), "shapes": shapes });
+    let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open]).await;
+    while channel.members.is_empty() {
+        channel.step().await;
+        assert!(channel.ended.is_empty(), "{}", channel.ended[&1]);
+    }
 }
 
 #[tokio::test]

@@ -228,6 +228,27 @@ async fn setting_that_age_makes_no_recent_client_refetch() {
     assert_eq!(me.get(&place).await.status, 200);
 }
 
+#[tokio::test]
+#[should_panic(expected = "offset_age")]
+async fn known_issue_nor_does_a_restart_that_sets_it() {
+    let shapes = "shapes.all = { table = 'tasks' }";
+    let (mut world, file) = world_with(shapes, "", &["--jwt-secret", KEY]).await;
+    let me = user(&world, json!({}));
+    let place = format!("/v1/shapes/all?{}", me.get("/v1/shapes/all?offset=-1").await.place());
+    world.sql("UPDATE tasks SET title = 'new'").await;
+    assert!(me.get(&format!("{place}&live=true")).await.text().contains("new"));
+    world.engine.stop().await.unwrap();
+    std::fs::write(&file, format!("{shapes}\nlimits.max_offset_age = '1h'")).unwrap();
+    world.engine.restart().await.unwrap();
+    let answered = async || {
+        let page = me.get(&place).await;
+        ensure!(page.status != 503);
+        Ok(page)
+    };
+    let page = eventually("an answer", PATIENCE, answered).await.unwrap();
+    assert_eq!(page.status, 200, "{page:?}");
+}
+
 const NEWEST: &str = r#"
     [shapes.newest]
     table = "tasks"
