@@ -11,7 +11,7 @@ P29 promised under 20,000 bytes with gzip. The fixes since `e2cbe868` took the c
 These changes saved 325 bytes, of which later fixes took 170:
 
 - What only a following tab needs has moved to the device's store.
-- The check for an engine that lacks aggregates or relations has gone, with its two tests. Every release has both.
+- The check for an engine that lacks aggregates or relations went, with its two tests. It [had to come back](old-engine-ignores-a-grouping.md).
 - A refetch's comparison is kept with its query, and needs no clearing up of its own.
 
 Closures in place of classes made the bundle larger, by 240 bytes. Shorter names for twelve fields saved 40. Renaming about sixty internal properties saved 390, but that takes a build step, and the test measures the source.

@@ -14,7 +14,7 @@ The client took every such refusal for final.
 
 A refused query keeps its status and its error, and asks again if a deploy could end the refusal. The waits grow by about 1.5 s each time, up to between 30 and 60 s.
 
-It asks again after a 404, or any refusal with `Retry-After`. The engine adds that header to a 401, and to the 400 of a first sync that cannot be planned. A query that was being served always asks once more, to learn which kind its refusal is.
+It asks again after a 404, an engine that is too old, or any refusal with `Retry-After`. The engine adds that header to a 401, and to the 400 of a first sync that cannot be planned. A query that was being served always asks once more, to learn which kind its refusal is.
 
 Retrying every 400 was rejected. A filter that fails on a row, or a read that is too large, would cost Postgres a read and the user their budget every minute. A 503 for a shape's own SQL would not have helped a client's filter on a column that is yet to come.
 

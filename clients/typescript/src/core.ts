@@ -85,7 +85,7 @@ export type Effect =
       id: number
       query: QueryKey
       handle?: string
-      offset: string
+      offset?: string
       growsFrom?: number
       spare?: number
       failures: number
@@ -381,11 +381,10 @@ export class Core {
   }
 
   #fetch(life: Life, { failures, refusals }: Pick<QueryRecord, "failures" | "refusals"> = life.query) {
-    const { id, handle, offset, growsFrom } = life
-    const { key, spare } = life.query
+    const { spare } = life.query
     life.stage = FETCHING
     life.aside = []
-    this.#effects.push({ type: "fetch", id, query: key, handle, offset, growsFrom, spare, failures, refusals })
+    this.#effects.push({ type: "fetch", ...entryOf(life), growsFrom: life.growsFrom, spare, failures, refusals })
   }
 
   #takePage(life: Life, { handle, offset, schema, messages, isUpToDate }: Page) {
@@ -394,6 +393,14 @@ export class Core {
     const described = messages.find(({ headers }) => headers.relations)?.headers.relations
     life.relations ??= described?.map(({ schema: _, ...relation }) => relation)
     life.groups ??= Groups.of(life.query.key, columnsIn(schema), life.query.spare)
+    // An older engine ignores the parameters that it does not know. What a proxy asks for is not known.
+    if (
+      !isProxied(life.query.key) &&
+      ((!life.groups && /[?&](group_by|select)=/.test(life.query.key)) ||
+        (!life.relations && /[?&]include=/.test(life.query.key)))
+    ) {
+      return this.#fail(life.query, new QueryError("the engine is too old", 400), true)
+    }
     for (const [number, own] of [schema, ...(described ?? []).map((relation) => relation.schema)].entries()) {
       life.parts[number] = { edits: new Map(), ...life.parts[number], columns: life.groups?.columns ?? columnsIn(own) }
     }

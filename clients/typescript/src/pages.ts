@@ -82,8 +82,11 @@ function interpret(id: number, query: QueryKey, { status, headers, redirected }:
   // A long schema or ticket comes beside the body, if the request allows that.
   const schema = given && (given.schema ?? JSON.parse(header!))
   // It may be a sign-in page or a maintenance page. A redirect that was not followed has no status.
-  const diverted = { location: "", "retry-after": "" }
-  if (!schema) return refusal(id, redirected || !status ? 401 : 400, `the response is not a shape's. ${hint}`, diverted)
+  if (!schema)
+    return refusal(id, redirected || !status ? 401 : 400, `the response is not a shape's. ${hint}`, {
+      location: "",
+      "retry-after": "",
+    })
   const { body = given, ticket = headers.get("sharedview-ticket") } = given
   if (isProxied(query) && !ticket) {
     return refusal(id, 400, `no ticket came: set --ticket-lifetime, and have the proxy add ticket_for. ${hint}`)

@@ -563,6 +563,13 @@ story("a token of the same user with other claims costs no refetch", async (worl
   assert.equal(world.firstSyncs, 1)
 })
 
+story("a query is refused if the engine has ignored its grouping or its relations", async (world) => {
+  const asked = [{ groupBy: ["owner"] }, { select: { n: "count(*)" } }, { include: { notes: true } }]
+  const queries = asked.map((options) => world.client.query("mine", options))
+  await world.run()
+  for (const { status, error } of queries) assert.match(`${status} ${error}`, /^error.*too old/)
+})
+
 story("a node that cannot read the cursor causes a refetch without it", async (world) => {
   await follow(world, "mine")
   if (world.options.transport === "sse") world.engine.refusals.push(400)
@@ -779,4 +786,12 @@ story("a named shape outlasts a maintenance page that meets its first sync", asy
   assert.equal(query.status, "error")
   isDown = false
   await world.agrees(60_000)
+})
+
+story("a query that an engine was too old for is tried again", async (world) => {
+  const query = world.client.query("mine", { groupBy: ["owner"] })
+  await world.run()
+  assert.match(`${query.error}`, /too old/)
+  await world.run(600_000)
+  assert(world.firstSyncs > 1, "the client has asked only once")
 })
