@@ -397,21 +397,25 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [`clock/one-users-time-filters-exhaust-memory`](../../tests/known-issues/clock/one-users-time-filters-exhaust-memory.mjs) ([notes](one-users-time-filters-exhaust-memory.md))
 - [`related/hidden-related-rows-put-the-node-out-of-service`](../../tests/known-issues/related/hidden-related-rows-put-the-node-out-of-service.mjs) ([notes](hidden-related-rows-put-the-node-out-of-service.md))
 - [`operator/dump-without-the-engines-schema-does-not-restore`](../../tests/known-issues/operator/dump-without-the-engines-schema-does-not-restore.mjs) ([notes](dump-without-the-engines-schema-does-not-restore.md))
+- [`clients/await-txid-confirms-everything-after-a-wraparound`](../../tests/known-issues/clients/await-txid-confirms-everything-after-a-wraparound.mjs) ([notes](await-txid-confirms-everything-after-a-wraparound.md)). A build that passes it breaks plain use.
+- [`clients/await-txid-confirms-unwritten-rows-after-a-restore`](../../tests/known-issues/clients/await-txid-confirms-unwritten-rows-after-a-restore.mjs) ([notes](await-txid-confirms-unwritten-rows-after-a-restore.md)). A build that passes it breaks plain use.
+- [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs) ([notes](updates-fail-after-pg-upgrade-to-18.md)). It was tried by hand, and not in the engine.
+- [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs) ([notes](generated-column-makes-the-applications-updates-fail.md)). It was tried by hand, and not in the engine.
+- [`searches/count-with-a-search-is-blank-under-repeated-moves`](../../tests/known-issues/searches/count-with-a-search-is-blank-under-repeated-moves.mjs). A fix made it worse.
+- The order of groups in a missing collation, a stale `user`, a proxy without tickets, K30 to K32, and the rest of K25: fixes were built, and did more harm than the bugs.
 
 ## Weighed, with no fix built
 
-- [`clients/await-txid-confirms-everything-after-a-wraparound`](../../tests/known-issues/clients/await-txid-confirms-everything-after-a-wraparound.mjs) ([notes](await-txid-confirms-everything-after-a-wraparound.md))
-- [`clients/await-txid-confirms-unwritten-rows-after-a-restore`](../../tests/known-issues/clients/await-txid-confirms-unwritten-rows-after-a-restore.mjs) ([notes](await-txid-confirms-unwritten-rows-after-a-restore.md))
 - [`admitted/refusal-shows-that-hidden-rows-are-large`](../../tests/known-issues/admitted/refusal-shows-that-hidden-rows-are-large.mjs) ([notes](refusal-shows-that-hidden-rows-are-large.md))
-- [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs) ([notes](updates-fail-after-pg-upgrade-to-18.md))
-- [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs) ([notes](generated-column-makes-the-applications-updates-fail.md))
 - The three bugs of [`pglite-sync`](pglite-after-a-cut-response.md), whose scripts are back in `operations`. No server can mend them.
+- K1 to K3, K10, K14, K15 and K28, in what is left of them; the writes that `e2cbe868` saved with no checksum or under an opaque token; long fractions; PGlite behind a lock; and a late deploy with no `revision`. Their files argue that no right fix exists.
+- A guess that follows its named shape's filter needs an addition to the protocol, which was not tried.
 
 ## Not reached
 
 Every script has been fixed, tried or weighed. These older issues have not. [The README](../../README.md#known-issues) describes those that users can meet.
 
-- **Harm and stalls:** K34, K35, K38 to K40, and K51.
+- **Harm and stalls:** K34, K35, K38, K39 and K51. K40 no longer freezes a node, and is still slow.
 - **Refetches and refusals:** K54 to K57, K59 to K62, K64, and most of K63 and K65. K58 is fixed, and K67.
 - **Lateness:** K68 to K84, and K86.
 - **Weakened promises:** K100 to K104 are not restored.
