@@ -514,7 +514,7 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - At a load of 100 to 270, `time.test.ts` timed out once, as did the demo's test, and the campaign's short round with seed 3 gave one `FalseHealth`. Each passed with more processor time. The first needs about half a core, before these fixes and after them, and fails with a sixth. None was changed.
 - The script of `explain`'s indexes failed after their first fix, which is mended.
 - One seed of the fuzzer of deploys did not start its Postgres, and was not run again.
-- `admitted/node-outside-the-balancer-empties-a-late-one` failed in a run of all 166 scripts beside `.ci/run`, with all 300 clients refused. It then passed twice. **It is not traced,** and is counted among those that pass.
+- `admitted/node-outside-the-balancer-empties-a-late-one` failed in a run of all 166 scripts beside `.ci/run`, with all 300 clients refused. It then passed twice. That run left no log. [A likely cause](node-outside-the-balancer-empties-a-late-one.md) was reproduced under harder starvation, and fixed.
 - `.ci/run` at `382de411` failed in a test of an unreachable leader, for [a real bug](new-node-vouches-for-an-unreachable-one.md).
 - `a_catch_up_by_post_keeps_its_progress_from_token_to_token` failed once at a load of over 100, and then in every run with a third of a core. [It raced a clock](long-resume-by-post-starts-again-at-each-token.md#test).
 
