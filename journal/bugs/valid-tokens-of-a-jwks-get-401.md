@@ -26,3 +26,7 @@ About 130 lines of our own now split a token and check its claims. A token with 
 ## Tests
 
 `attacks/algorithms.rs` in the protocol tests signs with all 14 algorithms, and forges a token for each published key in four ways. The other tests still sign with `jsonwebtoken`, which checks us against a second implementation.
+
+## Second reading
+
+No token passed with a wrong algorithm, key, issuer, audience or time. [Some ambiguous ones did](ambiguous-tokens-pass.md), and are refused again.

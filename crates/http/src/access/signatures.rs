@@ -96,6 +96,19 @@ struct Header {
     kid: Option<String>,
     /// The extensions that a reader must understand. We know none.
     crit: Option<IgnoredAny>,
+    /// False means that the payload is not encoded (RFC 7797), so the issuer has signed other claims than we would read.
+    b64: Option<bool>,
+}
+
+/// Reading a payload as this fails if it has one of these twice, and so could be understood in two ways.
+#[derive(Deserialize)]
+#[expect(dead_code)]
+struct Unrepeated {
+    sub: Option<IgnoredAny>,
+    iss: Option<IgnoredAny>,
+    aud: Option<IgnoredAny>,
+    exp: Option<IgnoredAny>,
+    nbf: Option<IgnoredAny>,
 }
 
 /// A token whose signature has yet to be checked.
@@ -112,13 +125,16 @@ impl Unverified<'_> {
     pub fn parse(token: &str) -> Option<Unverified<'_>> {
         let (message, proof) = token.rsplit_once('.')?;
         let (header, payload) = message.split_once('.')?;
-        let Header { alg, kid, crit } = serde_json::from_slice(&decode(header)?).ok()?;
-        crit.is_none().then_some(Unverified { key_id: kid, algorithm: alg, message, payload, proof })
+        let Header { alg, kid, crit, b64 } = serde_json::from_slice(&decode(header)?).ok()?;
+        let is_plain = crit.is_none() && b64 != Some(false);
+        is_plain.then_some(Unverified { key_id: kid, algorithm: alg, message, payload, proof })
     }
 
     /// The claims, if this key has signed them.
     pub fn claims(&self, key: &Key) -> Option<Value> {
         key.verify(self.algorithm, self.message.as_bytes(), &decode(self.proof)?)?;
-        serde_json::from_slice(&decode(self.payload)?).ok()
+        let payload = decode(self.payload)?;
+        serde_json::from_slice::<Unrepeated>(&payload).ok()?;
+        serde_json::from_slice(&payload).ok()
     }
 }

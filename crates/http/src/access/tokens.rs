@@ -246,9 +246,10 @@ impl Tokens {
     }
 }
 
-/// Whether a claim is this text, or a list that has it.
+/// Whether a claim is this text, or a list of texts that has it.
 fn names(claim: &Value, name: &str) -> bool {
-    claim == name || claim.as_array().is_some_and(|all| all.iter().any(|it| it == name))
+    let texts = claim.as_array().filter(|all| all.iter().all(Value::is_string));
+    claim == name || texts.is_some_and(|all| all.iter().any(|it| it == name))
 }
 
 fn now() -> f64 {

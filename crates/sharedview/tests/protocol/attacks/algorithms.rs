@@ -109,3 +109,23 @@ async fn a_secret_admits_each_hash_and_only_tokens_that_are_for_nobody_else() {
         assert_eq!(status(&user(&world, changes.clone())).await, expected, "{changes}");
     }
 }
+
+#[tokio::test]
+async fn a_signed_token_that_can_be_read_in_two_ways_is_refused() {
+    let world = world(&["--jwt-secret", KEY, "--jwt-issuer", "us"]).await;
+    let key = hmac::Key::new(hmac::HMAC_SHA256, KEY.as_bytes());
+    let (mut statuses, expiry) = (Vec::new(), get_current_timestamp() + 3000);
+    for (header, rest) in [
+        (r#""b64": true"#, r#""iss": "us""#),
+        (r#""b64": false"#, r#""iss": "us""#),
+        (r#""typ": "JWT""#, r#""iss": "us", "sub": "2""#),
+        (r#""typ": "JWT""#, r#""iss": "them", "iss": "us""#),
+        (r#""typ": "JWT""#, r#""iss": ["us", 1]"#),
+    ] {
+        let header = text(format!(r#"{{ "alg": "HS256", {header} }}"#));
+        let message = format!("{header}.{}", text(format!(r#"{{ "sub": "1", "exp": {expiry}, {rest} }}"#)));
+        let token = format!("{message}.{}", text(hmac::sign(&key, message.as_bytes())));
+        statuses.push(status(&bearer(&world, &token)).await);
+    }
+    assert_eq!(statuses, [200, 401, 401, 401, 401]);
+}
