@@ -7,7 +7,7 @@ WITH RECURSIVE of_all AS (
   overrides AS (SELECT * FROM of_all WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))),
   logged AS (SELECT oid, relowner, relacl FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence = 'p'),
   grants(acl) AS (SELECT coalesce(relacl, acldefault('r', relowner)) FROM logged
-    UNION ALL SELECT attacl FROM logged JOIN pg_attribute ON attrelid = oid WHERE attacl IS NOT NULL),
+    UNION ALL SELECT attacl FROM logged JOIN pg_attribute ON attrelid = oid WHERE attacl IS NOT NULL AND NOT attisdropped),
   -- PUBLIC is 0. A member counts even if it must SET ROLE first, since it then keeps its own zone.
   writers(role) AS (
     SELECT grantee FROM grants, aclexplode(nullif(acl, '{}')) WHERE privilege_type IN ('INSERT', 'UPDATE')

@@ -26,6 +26,7 @@ async fn a_role_counts_however_it_may_write(options: PostgresOptions) -> Result<
         (r#"ALTER ROLE "Ann" SUPERUSER"#, r#"ALTER ROLE "Ann" NOSUPERUSER"#),
         (r#"CREATE TABLE own (); ALTER TABLE own OWNER TO "Ann""#, "DROP TABLE own"),
         ("GRANT UPDATE (id) ON t TO PUBLIC", "REVOKE UPDATE (id) ON t FROM PUBLIC"),
+        (r#"ALTER TABLE t ADD note text; GRANT UPDATE (note) ON t TO "Ann""#, "ALTER TABLE t DROP note"),
         (
             r#"GRANT INSERT ON t TO pg_database_owner; ALTER DATABASE postgres OWNER TO "Ann""#,
             "ALTER DATABASE postgres OWNER TO postgres",
