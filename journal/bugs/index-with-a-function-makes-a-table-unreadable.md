@@ -35,3 +35,5 @@ Before Postgres 17, an index's function can name another without its schema. Rea
 A search path for the read itself would let an extension's operator, or anybody's function, replace what the read calls. But Postgres keeps an index's expression once it has inlined the functions. So if planning fails, the reader first plans a query that calls nothing, with the table's schema and `public` as its path. It then plans the real one without them. A schema is left out if a role that lacks the owner's rights may create objects in it.
 
 Each read now asks whether the table has an index on a function, and one that has is planned twice. The test is `an_indexs_function_may_leave_out_the_schema_unless_strangers_can_create_there`. The SQL schema is 38.
+
+A second reading of this part found no way for an owner to gain rights, since both plans are made as the reader. But the path [could find the wrong function](index-function-resolves-to-a-namesake.md), and so lose rows. Reads now fail if two schemas have different functions of the name.

@@ -201,12 +201,21 @@ END $$;
 
 -- The search path for the SQL functions of the table's indexes, whose bodies planning parses, or NULL if it has none. It leaves
 -- out a schema in which anybody who lacks the owner's rights may create objects, since those would run as the reader.
+--
+-- It is also NULL if two schemas have different functions of a name that may be meant. The application's path may have found
+-- the other, and the planner would then look in a partial index for rows that are not there.
 CREATE OR REPLACE FUNCTION @name@.path_for_indexes(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   members oid[] := @name@.members(root);
+  names name[];
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = ANY (members) AND CASE WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN
       EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid AND refclassid = 'pg_proc'::regclass) END) THEN
+    RETURN NULL;
+  END IF;
+  names := ARRAY(SELECT @name@.names_in_functions(root));
+  IF EXISTS (SELECT FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace WHERE proname = ANY (names) AND nspname !~ '^(pg_|sharedview)'
+      GROUP BY proname HAVING count(DISTINCT pronamespace) > 1 AND count(DISTINCT concat(prosrc, prosqlbody)) > 1) THEN
     RETURN NULL;
   END IF;
   RETURN (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY n.oid <> relnamespace) || ', pg_temp'
@@ -292,9 +301,9 @@ CREATE OR REPLACE FUNCTION @name@.authors_may_use(root oid, namespace oid) RETUR
   SELECT bool_and(has_schema_privilege(author, namespace, 'USAGE')) FROM unnest(@name@.authors(root)) author
 $$;
 
--- The schemas that the functions of the table's indexes, statistics, constraints and partition keys may name. Planning parses
--- their bodies as the reader. Postgres does not record what a body refers to, so each of its words counts as a name.
-CREATE OR REPLACE FUNCTION @name@.schemas_in_functions(root oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE SET jit = off AS $$
+-- What the functions of the table's indexes, statistics, constraints and partition keys may name. Planning parses their
+-- bodies as the reader. Postgres does not record what a body refers to, so each of its words counts as a name.
+CREATE OR REPLACE FUNCTION @name@.names_in_functions(root oid) RETURNS SETOF name LANGUAGE plpgsql STABLE SET jit = off AS $$
 DECLARE
   members oid[] := @name@.members(root);
   found_now oid[] := ARRAY(SELECT DISTINCT called.refobjid FROM pg_depend part JOIN pg_depend called USING (classid, objid)
@@ -310,11 +319,18 @@ BEGIN
       LATERAL (SELECT regexp_split_to_table(body, '"')
         UNION ALL SELECT lower(bare[1]) FROM regexp_matches(body, '(?:[_$]|[^[:space:][:punct:]])+', 'g') bare) it(word)
       WHERE oid = ANY (found_now));
-    RETURN QUERY SELECT oid FROM pg_namespace WHERE nspname = ANY (words) AND nspname !~ '^(pg_|sharedview)';
+    RETURN QUERY SELECT unnest(words);
     found_now := ARRAY(SELECT oid FROM pg_proc WHERE proname = ANY (words) AND oid >= 16384
       UNION SELECT refobjid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = ANY (found_now) AND refclassid = classid
       EXCEPT SELECT unnest(functions));
   END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION @name@.schemas_in_functions(root oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  names name[] := ARRAY(SELECT @name@.names_in_functions(root));
+BEGIN
+  RETURN QUERY SELECT oid FROM pg_namespace WHERE nspname = ANY (names) AND nspname !~ '^(pg_|sharedview)';
 END $$;
 
 -- The schemas in which a read of the table looks up names. A key is cast to its enum by name.

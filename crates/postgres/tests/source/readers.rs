@@ -20,6 +20,7 @@ on_each_version!(
     an_index_may_call_what_only_the_tables_owner_may,
     a_quotation_mark_in_a_function_hides_no_schema,
     an_indexs_function_may_leave_out_the_schema_unless_strangers_can_create_there,
+    an_indexs_function_that_could_mean_two_others_is_not_guessed,
     the_databases_owner_needs_no_rights_for_public,
 );
 
@@ -296,6 +297,28 @@ async fn an_indexs_function_may_leave_out_the_schema_unless_strangers_can_create
     follower.join("exposed").await?;
     let error = follower.scan("exposed").await.unwrap_err();
     assert!(format!("{error:#}").contains("twice(integer) does not exist"), "{error:#}");
+    Ok(())
+}
+
+/// Under the wrong search path, Postgres would take a partial index to have rows that it lacks.
+async fn an_indexs_function_that_could_mean_two_others_is_not_guessed(
+    options: PostgresOptions,
+) -> Result<()> {
+    let schema = "CREATE SCHEMA shop; CREATE TABLE shop.orders (id int PRIMARY KEY); INSERT INTO shop.orders VALUES (1), (2);
+        CREATE FUNCTION is_live(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 1';
+        CREATE FUNCTION shop.is_live(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0';
+        CREATE FUNCTION wrapper(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT public.is_live($1)';
+        CREATE INDEX ON shop.orders (id) WHERE wrapper(id);
+        CREATE OR REPLACE FUNCTION wrapper(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT is_live($1)'";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("shop.orders").await?;
+    let error = follower.scan("shop.orders").await.unwrap_err();
+    assert!(format!("{error:#}").contains("is_live(integer) does not exist"), "{error:#}");
+    // Each tenant's schema may have a copy.
+    postgres
+        .execute("CREATE OR REPLACE FUNCTION shop.is_live(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 1'")
+        .await?;
+    assert_eq!(follower.scan("shop.orders").await?, ["1", "2"]);
     Ok(())
 }
 
