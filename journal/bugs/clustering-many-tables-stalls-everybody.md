@@ -7,3 +7,7 @@ A model's test of the operator's tools at `a105ae6d` found it, with `runbooks/cl
 - **Fix.** It collects the tables, and searches once.
 - **Cost.** None. A check that meets any such table still takes 60 ms or more in that database.
 - **Test.** `a_check_searches_the_indexes_once_for_all_the_tables_that_were_clustered`, in `undone_edits.rs` of `postgres`, counts the searches, and has one table whose index was off.
+
+## Second reading
+
+The code was read and its tests were run, and no fault was found.

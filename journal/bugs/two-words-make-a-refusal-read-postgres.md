@@ -7,3 +7,7 @@ A model's test of the operator's tools at `a105ae6d` found it, with `runbooks/tw
 - **Fix.** The leader looks at a table ten times in a row at most, and then once a second. That bounds both cases, so the words are still searched for.
 - **Cost.** While a table's requests are being refused that often, a new index can take a second to count.
 - **Test.** `refused_requests_have_a_table_described_only_about_once_a_second` in the protocol tests.
+
+## Second reading
+
+The code was read, and no fault was found beyond the cost above.
