@@ -6,5 +6,5 @@ A second model's reading of [the fix for names without a schema](index-with-a-fu
 - **Cause.** The application's search path found the one in `public`, and the engine's the one in `shop`. So the planner took the index to have another predicate, and looked in it for rows that were not there.
 - **Fix.** The read gets no search path if any two schemas have different functions of a name that the table's functions may mean. Equal copies, as in a schema for each tenant, do not count.
 - **Cost.** Such a table stays unreadable, even if the engine's guess would have been right. Each read of a table with an index on a function now splits those functions' bodies into words.
-- **Not tried.** An operator or a type can have a namesake too. An extension's operator that the engine's path lacks could mislead the planner in the same way, with or without that fix.
+- **What is left.** An operator or a type can have a namesake too, which is not checked. One try, with an operator of `citext` that the engine's path lacks, got the right rows.
 - **Test.** `an_indexs_function_that_could_mean_two_others_is_not_guessed` in the source's tests. It asserts the refusal, and only the script showed the missing rows.
