@@ -202,8 +202,8 @@ END $$;
 -- The search path for the SQL functions of the table's indexes, whose bodies planning parses, or NULL if it has none. It leaves
 -- out a schema in which anybody who lacks the owner's rights may create objects, since those would run as the reader.
 --
--- It is also NULL if two schemas have different functions of a name that may be meant. The application's path may have found
--- the other, and the planner would then look in a partial index for rows that are not there.
+-- It is also NULL if two schemas have different functions, operators or types of a name that may be meant. The application's
+-- path may have found the other, and the planner would then look in a partial index for rows that are not there.
 CREATE OR REPLACE FUNCTION @name@.path_for_indexes(root oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   members oid[] := @name@.members(root);
@@ -215,7 +215,10 @@ BEGIN
   END IF;
   names := ARRAY(SELECT @name@.names_in_functions(root));
   IF EXISTS (SELECT FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace WHERE proname = ANY (names) AND nspname !~ '^(pg_|sharedview)'
-      GROUP BY proname HAVING count(DISTINCT pronamespace) > 1 AND count(DISTINCT concat(prosrc, prosqlbody)) > 1) THEN
+      GROUP BY proname HAVING count(DISTINCT pronamespace) > 1 AND count(DISTINCT concat(prosrc, prosqlbody)) > 1)
+    OR EXISTS (SELECT FROM pg_operator WHERE oid >= 16384 GROUP BY oprname, oprleft, oprright HAVING count(*) > 1)
+    OR EXISTS (SELECT FROM pg_type WHERE typname = ANY (names) AND oid >= 16384 AND typrelid = 0
+      GROUP BY typname HAVING count(*) > 1) THEN
     RETURN NULL;
   END IF;
   RETURN (SELECT string_agg(quote_ident(nspname), ', ' ORDER BY n.oid <> relnamespace) || ', pg_temp'

@@ -21,6 +21,7 @@ on_each_version!(
     a_quotation_mark_in_a_function_hides_no_schema,
     an_indexs_function_may_leave_out_the_schema_unless_strangers_can_create_there,
     an_indexs_function_that_could_mean_two_others_is_not_guessed,
+    nor_is_its_operator_or_its_type,
     the_databases_owner_needs_no_rights_for_public,
 );
 
@@ -318,6 +319,30 @@ async fn an_indexs_function_that_could_mean_two_others_is_not_guessed(
     postgres
         .execute("CREATE OR REPLACE FUNCTION shop.is_live(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 = 1'")
         .await?;
+    assert_eq!(follower.scan("shop.orders").await?, ["1", "2"]);
+    Ok(())
+}
+
+async fn nor_is_its_operator_or_its_type(options: PostgresOptions) -> Result<()> {
+    let schema = "CREATE SCHEMA shop; CREATE TABLE shop.orders (id int PRIMARY KEY); INSERT INTO shop.orders VALUES (1), (2);
+        CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int); CREATE DOMAIN amount AS int;
+        CREATE FUNCTION wrapper(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1::public.amount OPERATOR(public.===) 1';
+        CREATE INDEX ON shop.orders (id) WHERE wrapper(id);
+        CREATE OR REPLACE FUNCTION wrapper(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1::amount === 1'";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join("shop.orders").await?;
+    for (create, drop) in [
+        (
+            "CREATE OPERATOR shop.=== (FUNCTION = int4ge, LEFTARG = int, RIGHTARG = int)",
+            "DROP OPERATOR shop.=== (int, int)",
+        ),
+        ("CREATE DOMAIN shop.amount AS smallint", "DROP DOMAIN shop.amount"),
+    ] {
+        postgres.execute(create).await?;
+        let error = follower.scan("shop.orders").await.expect_err(create);
+        assert!(format!("{error:#}").contains("does not exist"), "{error:#}");
+        postgres.execute(drop).await?;
+    }
     assert_eq!(follower.scan("shop.orders").await?, ["1", "2"]);
     Ok(())
 }
