@@ -829,6 +829,24 @@ story(
   },
 )
 
+story("a write whose copy the store refuses is in the next copy, so that nothing passes it", async (api) => {
+  const { records } = api.browser
+  const copied = () =>
+    [...records.byOwner]
+      .filter(([owner]) => owner.endsWith(" copy"))
+      .flatMap(([, record]) => JSON.parse(record.get("head")!).writes as { number: number }[])
+      .map(({ number }) => number)
+  const { before } = records
+  records.before = (given) => assert(!given.get("head")?.startsWith('{"format":1,"writes"'), "the disk is full")
+  const page = await writeOffline(api, api.open(ADA))
+  assert.deepEqual(copied(), [])
+  records.before = before
+  await writeOffline(api, await writeOffline(api, page))
+  assert.deepEqual(copied(), [1, 2, 3])
+  await goOnline(api, [1, 2, 3])
+  assert.deepEqual(copied(), [])
+})
+
 // What is still open
 
 const openStory = (name: string, reason: RegExp, tell: Parameters<typeof story>[1]) =>

@@ -18,6 +18,8 @@ export interface Need {
 const ORDERING = new Map(Object.entries({ gt: ">", gte: ">=", lt: "<", lte: "<=" }))
 const MIRRORED = new Map(Object.entries({ gt: "lt", gte: "lte", lt: "gt", lte: "gte" }))
 const ARITHMETIC = new Map(Object.entries({ add: "+", subtract: "-", multiply: "*" }))
+/** A longer list of times that each stand for a range is left to TanStack DB. */
+const MAX_RANGES = 20
 
 /** Only TanStack DB can test the condition, so the engine is asked for the rows without it. */
 class Untestable extends Error {}
@@ -33,7 +35,8 @@ export function needOf(
 ): Need {
   const [writer, terms] = [new Writer(fields, isFirst), where ? termsOf(where) : []]
   const order = limit ? orderBy?.map((item) => writer.sortItem(item)).join(", ") : undefined
-  const list = order ? undefined : terms.filter(isList).at(-1)
+  const lists = order ? [] : terms.filter(isList)
+  const list = lists.filter((it) => isJoin || !writer.hasRanges(it)).at(-1)
   const conditions = terms.filter((term) => term !== list).map((term) => writer.condition(term))
   const choice = { where: conditions.filter(Boolean).join(" AND ") || undefined, values: writer.values }
   if (order && conditions.every(Boolean)) return { choice: { ...choice, orderBy: order }, limit: offset + limit! }
@@ -85,6 +88,12 @@ class Writer {
     const text = field.textOf(value)
     if (text === undefined && this.isStrict) throw field.refusalOf(value)
     return text
+  }
+
+  /** Whether an item of the list equals several of Postgres's values. */
+  hasRanges(list: IR.Func): boolean {
+    const field = this.fieldsIn(list)[0]!
+    return itemsOf(list.args[1] as IR.Value).some((item) => field.lastOf(field.textOf(item) ?? ""))
   }
 
   fieldsIn(expression: Expression): Field[] {
@@ -152,6 +161,13 @@ class Writer {
     const texts = values.flatMap((value) => (field ? (this.textOf(field, value) ?? []) : print(value as Value)))
     const sql = this.#write(item, texts.join(""))
     if (texts.length === 0) return `(${sql} <> ${sql})`
+    if (texts.some((text) => field?.lastOf(text))) {
+      if (texts.length > MAX_RANGES) throw new Untestable(`an on-demand collection cannot order rows by so many times`)
+      const ranges = texts.map(
+        (text) => `${sql} >= ${this.#parameter(text)} AND ${sql} <= ${this.#parameter(field!.lastOf(text) ?? text)}`,
+      )
+      return `(${ranges.join(" OR ")})`
+    }
     return `(${sql} = ${isList ? `ANY(${this.#parameter(texts)})` : this.#parameter(texts[0])})`
   }
 
@@ -162,8 +178,10 @@ class Writer {
     // JavaScript orders a number and a bigint rightly.
     if (value == null || !field || (field.isNumber && isNumber(value)))
       return `(${left} ${ORDERING.get(name)} ${this.#write(second)})`
-    const text = field.boundOf(value, name === "gte" || name === "lt")
-    if (text !== undefined) return `(${left} ${ORDERING.get(name)} ${this.#parameter(text)})`
+    const isStart = name === "gte" || name === "lt"
+    const text = field.boundOf(value, isStart)
+    if (text !== undefined)
+      return `(${left} ${ORDERING.get(name)} ${this.#parameter(isStart ? text : (field.lastOf(text) ?? text))})`
     const day = field.dayOf(value)
     if (day !== undefined) return `(${left} ${name.startsWith("gt") ? ">" : "<="} ${this.#parameter(day)})`
     throw this.isStrict ? field.refusalOf(value) : new Untestable(field.refusalOf(value).message)

@@ -78,6 +78,14 @@ export class Field {
     return [value, ...others].flatMap((it) => this.textOf(it) ?? [])[0]
   }
 
+  /** The last microsecond of a time's millisecond, if the parser drops microseconds, as a `Date` does. */
+  lastOf(text: string): string | undefined {
+    const [, second, fraction = "", zone = ""] = /^(.* [\d:]{8})(?:\.(\d{1,3}))?(\+00)?$/.exec(text) ?? []
+    if (!second || !this.column.type.startsWith("timestamp")) return
+    const last = `${second}.${fraction.padEnd(3, "0")}999${zone}`
+    return primitiveOf(this.#parsed(last)) === primitiveOf(this.#parsed(text)) ? last : undefined
+  }
+
   /** The `date` on which an instant falls, if the column's days are parsed as the instants at which they begin. */
   dayOf(value: unknown): string | undefined {
     const time = primitiveOf(value)

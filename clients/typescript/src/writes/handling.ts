@@ -22,6 +22,8 @@ interface Failure {
 
 /** In milliseconds. */
 const HEARTBEAT = 5000
+/** A handler that has sent nothing for so many, which is ten minutes, has hung. Its lock would keep out even a cancellation. */
+const MAX_BEATS = 120
 const BEAT = ";"
 const IN_DOUBT =
   "a ROLLBACK may have undone another part of the handler. To go on after one, send the transaction's statements " +
@@ -89,6 +91,7 @@ export async function runHandler(
   let isOver = false
   /** Whether the code that is running was woken by a statement's result. */
   let isAnswering = false
+  let beats = 0
   const nesting = new Nesting(isolation)
   const locals = new Locals()
 
@@ -123,6 +126,7 @@ export async function runHandler(
   }
 
   function query(sql: Statement, ...rest: unknown[]) {
+    beats = sql === BEAT ? beats + 1 : 0
     // Knex passes a callback, and node-postgres would then return nothing that says how the statement ends.
     const callback = typeof rest.at(-1) === "function" && !Object(sql).submit ? (rest.pop() as Callback) : undefined
     const result = isOver || fatal ? Promise.reject(new Error("the write's transaction has ended")) : send(sql, rest)
@@ -142,11 +146,20 @@ export async function runHandler(
 
   // Kysely releases each connection that it has used. The next request would then run inside this one's transaction.
   const own = { query, release() {}, end: async (done?: () => void) => done?.() }
-  const heartbeat = setInterval(() => keepsAlive && running.size === 0 && query(BEAT), HEARTBEAT)
+  const lent = new Proxy(database, {
+    get: (target, name) => Reflect.get(Object.hasOwn(own, name) ? own : target, name),
+  })
+  let giveUp: (error: Error) => void
+  const heartbeat = setInterval(() => {
+    if (!keepsAlive || running.size > 0) return
+    if (beats < MAX_BEATS) query(BEAT)
+    else giveUp(new Error("the handler has hung: it has sent no statement for ten minutes"))
+  }, HEARTBEAT)
   try {
-    await handle(
-      new Proxy(database, { get: (target, name) => Reflect.get(Object.hasOwn(own, name) ? own : target, name) }),
-    )
+    await new Promise((resolve, reject) => {
+      giveUp = reject
+      Promise.resolve(handle(lent)).then(resolve, reject)
+    })
     // Statements that the handler has not awaited are part of the write, and so are those that they lead to.
     while (running.size > 0) await Promise.all(running).then(() => new Promise((resolve) => setTimeout(resolve)))
     isOver = true

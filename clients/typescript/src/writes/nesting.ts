@@ -101,21 +101,28 @@ export class Nesting {
   }
 }
 
-/** The statements that may begin, set up or end a transaction, without their comments. */
-function* controlsIn(sql: string): Generator<{ words: string[]; start: number; end: number }> {
+/** The tokens of some SQL, without its comments. A string is one token, however it is quoted. */
+export function* tokensIn(sql: string): Generator<{ token: string; start: number; end: number }> {
   const tokens = new RegExp(TOKEN)
-  let [words, start, end, isFirst] = [[] as string[], 0, 0, true]
   for (let match = tokens.exec(sql); match; match = tokens.exec(sql)) {
     const [token] = match
     if (token === "/*") tokens.lastIndex = endOfComment(sql, match.index)
     if (token === "/*" || token.startsWith("--")) continue
     if (/^\$.*\$$/s.test(token)) tokens.lastIndex = `${sql}${token}`.indexOf(token, tokens.lastIndex) + token.length
+    yield { token, start: match.index, end: tokens.lastIndex }
+  }
+}
+
+/** The statements that may begin, set up or end a transaction. */
+function* controlsIn(sql: string): Generator<{ words: string[]; start: number; end: number }> {
+  let [words, start, end, isFirst] = [[] as string[], 0, 0, true]
+  for (const { token, ...place } of tokensIn(sql)) {
     if (token === ";") {
       if (words.length > 0) yield { words, start, end }
       words = []
     } else if (words.length > 0 || (isFirst && CONTROL.test(token))) {
-      if (words.push(token) === 1) start = match.index
-      end = tokens.lastIndex
+      if (words.push(token) === 1) start = place.start
+      end = place.end
     }
     isFirst = token === ";"
   }

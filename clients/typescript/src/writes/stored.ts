@@ -32,6 +32,8 @@ export class Stored {
   readonly #failing = new Map<string, { count: number; since: number }>()
   /** The owners of the copies for a build of format 1, by their pair. */
   #copies = new Map<string | undefined, string>()
+  /** The owners whose copies the store has refused. */
+  #uncopied: string[] = []
 
   constructor(
     private readonly records: Records,
@@ -73,8 +75,15 @@ export class Stored {
     if (!prefix) return
     const copy = ownerOfCopy(prefix, last)
     this.#copies.set(pairOf(owner), copy)
+    // That build could cancel this write, and so pass an earlier one of the writer's, if it did not know of that.
+    const earlier = this.#uncopied.filter((it) => this.known.get(it)?.writes?.[0]?.writer === last.writer)
+    const writes = [...earlier.flatMap((it) => this.known.get(it)!.writes!), ...saved.writes!]
+    this.#uncopied = [...this.#uncopied.filter((it) => this.known.has(it)), owner]
     // The write is saved, even if there is no room for this.
-    await this.records.write(copy, new Map([[HEAD, copyOf(saved.writes!)]])).catch(() => {})
+    await this.records.write(copy, new Map([[HEAD, copyOf(writes)]])).then(
+      () => (this.#uncopied = this.#uncopied.filter((it) => it !== owner && !earlier.includes(it))),
+      () => {},
+    )
   }
 
   /** A record that has changed since it was read stays. */

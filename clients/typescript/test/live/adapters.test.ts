@@ -9,6 +9,7 @@ import { renderToString } from "react-dom/server"
 import type { Client, ClientOptions, Row } from "../../src/index.js"
 import { pgliteStore } from "../../src/pglite.js"
 import { ClientProvider, useQuery } from "../../src/react.js"
+import { knownIssue } from "../helpers.js"
 import { Link, mount, tanstacks } from "./adapter-support.js"
 import { setting, source, token, until } from "./support.js"
 
@@ -309,3 +310,28 @@ test("PGlite holds every common type as Postgres does", async (t) => {
   t.after(() => later.close())
   await assert.rejects(later.saved(), /format 2/)
 })
+
+async function ownColumnOutlastsSession(t: TestContext, user?: () => string) {
+  const db = await PGlite.create()
+  t.after(() => db.close())
+  await db.exec("CREATE TABLE boards (id int PRIMARY KEY, owner int, title text, note text)")
+  async function visit(sid: string, sql: string) {
+    const client = new Link().connect({ user, token: token("1", 3600, { sid }), store: pgliteStore(db) })
+    const boards = client.query("boards")
+    await until("it is live", () => boards.status === "live")
+    await client.saved()
+    await client.close()
+    return (await db.query(sql)).rows
+  }
+  const written = await visit("first", "UPDATE boards SET note = 'mine' RETURNING note")
+  assert(written.length > 0)
+  assert.deepEqual(await visit("first", "SELECT note FROM boards"), written)
+  assert.deepEqual(await visit("second", "SELECT note FROM boards"), written, "its own column is lost")
+}
+
+test("with `user`, the app's own columns in PGlite outlast a new session", (t) =>
+  ownColumnOutlastsSession(t, () => "1"))
+
+knownIssue("without `user`, the app's own columns in PGlite outlast a new session", /own column/, (t) =>
+  ownColumnOutlastsSession(t),
+)

@@ -916,6 +916,27 @@ export function testCollections(version: string): void {
       assert.equal(shown(top), "ready 1,2")
     })
 
+    test("a time whose microseconds the parser drops is found by its millisecond", async (t) => {
+      await source.query("UPDATE cards SET at = at + '0.0004 s' WHERE id = 2")
+      t.after(() => source.query("UPDATE cards SET at = date_trunc('second', at) WHERE id = 2"))
+      const times = Array.from({ length: 30 }, (_, n) => new Date(Date.UTC(2027, 0, 6, 10, n)))
+      const time = times[0]!
+      const filters: [(at: never) => never, string][] = [
+        [(at) => db.lte(at, time) as never, "1,2"],
+        [(at) => db.not(db.gt(at, time)) as never, "1,2"],
+        [(at) => db.eq(at, time) as never, "2"],
+        [(at) => db.not(db.eq(at, time)) as never, "1,3"],
+        [(at) => db.inArray(at, times.slice(0, 2)) as never, "2"],
+        [(at) => db.inArray(at, times) as never, "2"],
+      ]
+      for (const [filter, ids] of filters) {
+        const { found } = app(t, "1", INDEXED, { parsers: { timestamptz: (text) => new Date(text) } })
+        const live = found(({ card }) => filter(card.at as never))
+        await live.preload()
+        assert.equal(shown(live), `ready ${ids}`, `${filter}: ${shown(live)}`)
+      }
+    })
+
     test("times that are parsed as ISO's text are compared in that spelling", async (t) => {
       const { found } = app(t, "1", INDEXED, { parsers: { timestamptz: (text) => new Date(text).toISOString() } })
       const live = found(({ card }) => db.gte(card.at, "2027-01-06T10:00:00.000Z"))

@@ -1,7 +1,7 @@
 // Postgres is the judge of guesses: what a query shows before a write is sent must be what it has once that is confirmed.
 
 import assert from "node:assert/strict"
-import { after, test } from "node:test"
+import { after, type TestContext, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import pg from "pg"
 import WebSocket from "ws"
@@ -366,6 +366,50 @@ knownIssue("an undo does not show a row that was deleted after it left every que
   assert.deepEqual(query.rows, [], "a deleted row is shown")
 })
 
+/** A client of whose writes only the first gets through. */
+async function withOneWrite(t: TestContext, table: string, narrowings: Omit<TableQuery, "table">[]) {
+  const [own, send] = [createClient({ url, secret, token: token("ada"), WebSocket }), sendTo(handlers)]
+  t.after(() => own.close())
+  const held = createWrites(own, {
+    send: (write, context) => (write.number > 1 ? Promise.reject(new Error("down")) : send(write, context)),
+    guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
+  })
+  const queries = narrowings.map((narrowing) => own.query({ table, ...narrowing }))
+  await Promise.all(queries.map(({ ready }) => ready))
+  return { queries, update: (...rows: Row[]) => rows.map((row) => held.run("update", { table, row }))[0]!.confirmed }
+}
+
+knownIssue("an undo shows its row although nothing read the query before", /vanished/, async (t) => {
+  await source.query("CREATE TABLE jobs (id int PRIMARY KEY, stage int); INSERT INTO jobs VALUES (1, 0)")
+  const { queries, update } = await withOneWrite(t, "jobs", [{ where: "stage = 0" }])
+  await update({ id: 1, stage: 1 }, { id: 1, stage: 0 })
+  assert.equal(queries[0]!.rows.length, 1, "the row has vanished")
+})
+
+knownIssue("a row that one write pushes out of a window is still guessed by the next", /lost its guess/, async (t) => {
+  await source.query(
+    "CREATE TABLE ranks (id int PRIMARY KEY, n int, stage int); INSERT INTO ranks VALUES (1, 5, 0), (2, 9, 2)",
+  )
+  const narrowings = [{ orderBy: "n", limit: 1 }, { where: "stage = 1" }, { where: "stage = 2" }]
+  const { queries, update } = await withOneWrite(t, "ranks", narrowings)
+  const confirmed = update({ id: 2, n: 1 }, { id: 1, stage: 1 })
+  assert.equal(queries[1]!.rows.length, 1)
+  await confirmed
+  assert.equal(queries[1]!.rows.length, 1, "the row has lost its guess")
+})
+
+knownIssue("a group of an enum that one write empties and the next refills stays", /went back/, async (t) => {
+  await source.query(
+    "CREATE TABLE faces (id int PRIMARY KEY, mood mood); INSERT INTO faces VALUES (1, 'glad'), (2, 'cross')",
+  )
+  const { queries, update } = await withOneWrite(t, "faces", [{ groupBy: ["mood"], select: { n: "count(*)" } }, {}])
+  const look = () => queries[0]!.rows.map(({ mood, n }) => `${n} ${mood}`).join()
+  const confirmed = update({ id: 1, mood: "cross" }, { id: 2, mood: "glad" })
+  assert.equal(look(), "1 glad,1 cross")
+  await confirmed
+  assert.equal(look(), "1 glad,1 cross", "the count went back")
+})
+
 test("a value is never taken for another because of how it is spelt", async () => {
   const cases: [type: string, former: string, guess: string, where?: string][] = [
     ["citext", "kim", "Kim"],
@@ -667,6 +711,10 @@ test("a local setting ends with the handler's own transaction, and any other out
     ["set local time zone 'Asia/Tokyo'; SET LOCAL search_path TO nowhere; SET LOCAL app.person = 'ben'"],
     ["SELECT set_config('app.person', $1, TRUE), set_config('role', 'visitor', true)", ["ben"]],
     ["SELECT set_config($1, $2, $3)", ["app.person", "ben", true]],
+    ["SELECT set_config('app.person', coalesce($1, $2), true)", ["ben", "cy"]],
+    ["SELECT set_config($1::text, 'ben', $2::boolean)", ["app.person", true]],
+    [`SET /* for now */ LOCAL "app.person" = 'ben'`],
+    ["DO $$ BEGIN SET LOCAL app . person = 'ben'; PERFORM set_config('role', 'visitor', 't'); END $$"],
     ["SAVEPOINT own; SET LOCAL ROLE visitor; ROLLBACK TO own; SELECT 'set local nothing'"],
   ]
   const outcome = await outcomeOf(async (database) => {
@@ -689,6 +737,34 @@ test("a local setting ends with the handler's own transaction, and any other out
     await database.query("INSERT INTO effects VALUES (1)")
   })
   assert.deepEqual(outcome, [null, [1]])
+})
+
+test("a statement's strings, comments and inner calls are not taken for local settings", async () => {
+  await source.query("CREATE ROLE typist")
+  const outcome = await outcomeOf(async (database) => {
+    await database.query("BEGIN; SET LOCAL ROLE typist")
+    // That role may not read this setting.
+    await database.query(
+      "SELECT 'set local data_directory', $a$set local data_directory$a$ -- set local data_directory",
+    )
+    await database.query("SELECT set_config('app.claims', json_build_object('admin', true)::text, false)")
+    await database.query("COMMIT")
+    const { rows } = await database.query("SELECT current_setting('app.claims') AS claims")
+    assert.match(`${rows[0]!.claims}`, /admin/)
+  })
+  assert.deepEqual(outcome, [null, []])
+})
+
+knownIssue("a deferred trigger has the local settings of the handler's transaction", /had no actor/, async () => {
+  await source.query(`CREATE TABLE deeds (id int); CREATE TABLE audits (actor text);
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
+      $$ BEGIN INSERT INTO audits VALUES (current_setting('app.doer')); RETURN NULL; END $$;
+    CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON deeds INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()`)
+  await outcomeOf(async (database) => {
+    await database.query("BEGIN; SET LOCAL app.doer = 'ada'; INSERT INTO deeds VALUES (1); COMMIT")
+    await database.query("SELECT")
+  })
+  assert.deepEqual((await source.query("TABLE audits")).rows, [{ actor: "ada" }], "the trigger had no actor")
 })
 
 knownIssue("a local setting that a function makes ends with the handler's own transaction", /outlasted/, async () => {
@@ -825,6 +901,35 @@ test("a handler that waits keeps its transaction alive, unless the app has set a
     }
     await applyWrite(pool, "dev", { writer: `waits${own}`, number: 1, after: 0, name: "it" }, { it })
   }
+})
+
+test("a handler that hangs is given up after ten minutes, so that its write can be cancelled", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] })
+  const write = { writer: "hung", number: 1, after: 0, name: "it" }
+  const database = await source.connect()
+  const sent = t.mock.method(database, "query")
+  async function it(lent: Connection) {
+    const wait = async (seconds: number) => {
+      for (let passed = 0; passed < seconds; passed += 5) {
+        t.mock.timers.tick(5000)
+        await sent.mock.calls.at(-1)!.result
+        await new Promise(setImmediate)
+      }
+    }
+    await wait(595)
+    await lent.query("SELECT")
+    await wait(595)
+    await lent.query("SELECT")
+    hasWaited = true
+    await wait(605)
+  }
+  let hasWaited = false
+  await assert.rejects(applyWrite({ connect: async () => database }, "dev", write, { it }), /has hung/)
+  assert(hasWaited, "it was given up although it went on")
+  sent.mock.restore()
+  await applyWrite(source, "dev", { ...write, refusal: "cancelled" }, {})
+  const { rows } = await source.query("SELECT refusals->>'1' AS reason FROM writers WHERE writer = 'hung'")
+  assert.equal(rows[0].reason, "cancelled")
 })
 
 test("a repeat does not wait for ever behind a frozen request, and commits so that it waits for a standby", async () => {
