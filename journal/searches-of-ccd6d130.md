@@ -35,8 +35,8 @@ All ran against one process, under light load.
 
 Leads:
 
-- With PGlite and no `user`, a new session's id deletes all rows, and the application's own columns with them.
-- An on-demand filter by a `Date` lacks rows whose microseconds TanStack DB rounds into its range.
+- With PGlite and no `user`, a new session's id deletes all rows, and the application's own columns with them ([since shown](bugs/new-session-deletes-own-columns.md)).
+- An on-demand filter by a `Date` lacks rows whose microseconds TanStack DB rounds into its range ([since fixed](bugs/date-filter-misses-microseconds.md)).
 - A tab that is blocked inside a transaction of IndexedDB holds up every tab's writes.
 - Not tried: TLS, HTTP/2, hidden tabs, PGlite in a worker, and a cluster.
 

@@ -468,6 +468,14 @@ export class PendingWrites implements Writes, Overlay {
   #guessAgain() {
     this.#draft = undefined
     this.revision++
+    queueMicrotask(() => this.#draftAhead())
+  }
+
+  /** Only a draft hands a row on from one write to the next, so there must be one even if the app reads nothing meanwhile. */
+  #draftAhead() {
+    // One of the queries is that of the writers.
+    const hasQueries = this.#writers.areKnown && this.parts.core.state.results.size > 1
+    if (hasQueries && this.#guessed.length > 1 && !this.#closed.signal.aborted) this.#draft ??= this.#redraft()
   }
 
   #isApplied(entry: Entry): boolean {

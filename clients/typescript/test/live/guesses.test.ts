@@ -379,7 +379,7 @@ async function withOneWrite(t: TestContext, table: string, narrowings: Omit<Tabl
   return { queries, update: (...rows: Row[]) => rows.map((row) => held.run("update", { table, row }))[0]!.confirmed }
 }
 
-knownIssue("an undo shows its row although nothing read the query before", /vanished/, async (t) => {
+test("an undo shows its row although nothing read the query before", async (t) => {
   await source.query("CREATE TABLE jobs (id int PRIMARY KEY, stage int); INSERT INTO jobs VALUES (1, 0)")
   const { queries, update } = await withOneWrite(t, "jobs", [{ where: "stage = 0" }])
   await update({ id: 1, stage: 1 }, { id: 1, stage: 0 })
