@@ -21,3 +21,7 @@ If an engine syncs the table in the new database before the rows arrive, or a pu
 ## Test
 
 `the_key_stays_when_the_rows_move_after_the_schema`, in `unique_keys.rs` of `postgres`.
+
+## Second reading
+
+Another model ran its script again, and [restored dumps of schema 38](publishers-engine-hides-a-subscribers-migration.md#second-reading). It found nothing.

@@ -23,3 +23,7 @@ Postgres now locks a row of the engine's tables before it changes it, which is o
 ## Test
 
 `a_publishers_engine_changes_none_of_a_subscribers_records_but_the_shapes`, in [`subscribers.rs`](../../crates/postgres/tests/source/subscribers.rs).
+
+## Second reading
+
+Another model upgraded schemas 35 and 37 to 38 with no refetch, and migrated a table under an empty `search_path`. Dumps of the result restored whole, and as a schema and then its data, and `uninstall` removed the schema from each copy. It found nothing.

@@ -39,3 +39,5 @@ A late change in a live response still ends with `up-to-date`, at a position whe
 ## Second reading
 
 Another model kept 20 idle long polls on one node: on a quiet database, beside a large open transaction and another database's writes, and under about 3,000 rows a second. All 134 ended on time with a 200. It tried no cluster, and no event stream.
+
+A later reading delayed the stream by a steady 7 s. First syncs and resumes of rows, subqueries and a window all ended, on a busy database and an idle one, in about 6 s, or 12 s with several pages. They could lack the last second of writes before the request. A delay of 4 s was not noticed, since the node counts only the least that it is late by, so those syncs ended at once with rows that old. Bulk loads and a restart of Postgres refused no first sync.

@@ -40,3 +40,5 @@ The drop reaches the log with the statistics, up to a minute later. Until then, 
 ## Second reading
 
 Another model kept 24 such queries open as rows, windows and aggregates, with `=` and `<>`. Exactly those failed that Postgres fails, also where both rows were equal or NULL. A duplicate that lasted only within a large transaction failed none.
+
+A later reading kept a correlated one open through ten kinds of maintenance, among them both kinds of `REINDEX`, a rename, a swap of the index in one transaction, and the drop of another unique index. None got a refusal or a refetch. The drop of its own index did end it.

@@ -42,3 +42,5 @@ The cost is that a harmless rebuild during an outage makes that table's clients 
 ## Second reading
 
 Another model ran 34 kinds of maintenance of indexes, partitions and extensions on this build and on `e2cbe868`, with the engine up and down (`second-reading/maintenance-refetches-nothing`). The only new refetches were of one table, when its key's index was marked for `CLUSTER` or as the replica identity, and unmarked before the next check. That looks just like the edit, so we left it. A first mark [could also hide the edit](load-and-first-cluster.md), which is fixed. The cost with thousands of partitions was not measured.
+
+A later reading tried the doubt about replaced indexes. A concurrent rebuild just before a restart cost nothing, nor did a plain `REINDEX`, a `CLUSTER`, a rename or a new partition during the outage. [Two harmless commands now cost a refetch](index-work-in-an-outage-refetches.md).

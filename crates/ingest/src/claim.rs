@@ -176,7 +176,9 @@ impl Claim {
         if !is_rival && !has_leader && (shares_address || !is_unknown) {
             // One address can lead to two databases, as through a proxy on each machine. A new one is the operator's doing.
             let is_logs = |it: &u64| tail.addresses.contains(it) || tail.former_addresses.contains(it);
+            // On the log's own server, the database has been dropped and made again under its name.
             let is_stranger = !is_same_database
+                && opened.server != *last
                 && !tail.addresses.is_empty()
                 && source.addresses().iter().all(is_logs)
                 && !self.databases.contains(&database_hash(identity));

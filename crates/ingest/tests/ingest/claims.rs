@@ -192,6 +192,27 @@ async fn a_database_that_is_replaced_in_place_is_followed_by_a_node_that_has_led
     }
 }
 
+/// It has been dropped and made again, as for restoring a dump, while every node was stopped and lost its disk.
+#[tokio::test(start_paused = true)]
+async fn a_database_that_is_made_again_on_the_running_server_is_followed_by_a_node_with_a_new_disk() {
+    let (world, leader, _reader) = production().await;
+    let [.., replacement] = strangers(&world, PRODUCTION);
+    let server = world.database.state().server;
+    replacement.set(|state| state.server = server);
+    drop(leader);
+    assert!(comes_to_lead(&start(&world, &replacement, None)).await);
+}
+
+/// To the ingester this is staging's database behind production's address.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nobody follows the restored database")]
+async fn known_issue_a_dump_that_is_restored_on_a_new_server_is_followed_by_a_node_with_a_new_disk() {
+    let (world, leader, _reader) = production().await;
+    let [.., restored] = strangers(&world, PRODUCTION);
+    drop(leader);
+    assert!(comes_to_lead(&start(&world, &restored, None)).await, "nobody follows the restored database");
+}
+
 /// To the ingester this is a restart of Postgres, after which any node must be able to lead.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the copy has taken the log")]

@@ -262,3 +262,21 @@ async fn known_issue_an_index_that_is_replaced_while_the_check_is_held_up_hides_
     };
     assert_eq!(news.await.unwrap()[0], "left", "the duplicate was passed on");
 }
+
+/// The catalog is then just as after a load with the old index off.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the table's clients refetch")]
+async fn known_issue_a_key_that_is_rebuilt_concurrently_during_an_outage_costs_no_refetch() {
+    let news = async {
+        let (postgres, mut follower) =
+            start(PostgresOptions::default(), "CREATE TABLE t (id int PRIMARY KEY)").await?;
+        follower.join("t").await?;
+        follower.news().await?;
+        follower.acknowledge(&postgres, follower.position).await?;
+        let catalog = follower.catalog.clone();
+        follower.stop(&postgres).await?;
+        postgres.execute("REINDEX TABLE CONCURRENTLY t").await?;
+        Follower::open(&postgres.url(), catalog).await?.news().await
+    };
+    assert!(!news.await.unwrap().contains(&"left".into()), "the table's clients refetch");
+}
