@@ -35,3 +35,5 @@ We built a version that connects afresh for every reading of the position. It cl
 ## Second reading
 
 Another model read the change and found nothing beyond what is left above. It did not test the window on the real system.
+
+A second model read the rule for idle slots, and found no fault. A slot that has been idle for days costs the ten minutes of extra connections at each change of leader too.

@@ -21,3 +21,7 @@ A node works out at most five large leaps at once, and one for each user. Severa
 ## Tests
 
 `one_user_holds_few_large_net_changes_at_once`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs). The node's bound has a unit test in `crossing_memory.rs`.
+
+## Second reading
+
+One user's four leaps over 7 MB of changed rows on one channel all arrived, three times over, so a channel gives their memory back. Eight users who never read their channels kept another's leap waiting for 17 s, with three 503s. Users who keep doing so could delay it for longer.

@@ -21,3 +21,7 @@ One more hash of the shape for each request. A request to grow a window no longe
 ## Test
 
 `a_token_that_is_shown_to_another_shape_vouches_for_nothing`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs).
+
+## Second reading
+
+A reading of the seals, growth and the record of terms found no other way into a lapse. The script passes.

@@ -25,3 +25,7 @@ A copy at the very same address, such as `localhost` on another machine, still p
 ## Test
 
 `a_physical_copy_at_another_address_does_not_bring_its_shapes_into_force`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs). An expected failure there shows what is left.
+
+## Second reading
+
+The fix [let a lower revision be served after a restore](restore-elsewhere-serves-a-lower-revision.md). Nodes with the current file served it after each promotion to another address, with or without the log or their directories, and so did the next deploy.

@@ -21,3 +21,5 @@ A node that starts by joining a version overrules any earlier hearsay for the ve
 ## Second reading
 
 Another model read the fix and found no leak. Its script and 16 others about deploys passed, and two runs of a fuzzer of deploys saw no replaced file served.
+
+A second model read the rule that takes hearsay back, and found nothing.

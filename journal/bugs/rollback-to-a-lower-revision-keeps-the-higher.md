@@ -27,3 +27,7 @@ This stays open, and no node can fix it. Take a cluster that runs file A and the
 ## Tests
 
 `a_rollback_to_a_lower_revision_refuses_the_shapes_that_differ_until_it_is_raised`, in [`shape_instructions.rs`](../../crates/sharedview/tests/protocol/shape_instructions.rs). The late deploy is an expected failure there.
+
+## Second reading
+
+In a rolling deploy, an old node that restarts refuses the changed shapes while it passes its health check, until it gets the new file. Files with no revision do the same. We kept this, since such a restart looks the same as a rollback to a stopped container, and the other mistake is a leak. The five tests are as strict as before about which revision is in force.

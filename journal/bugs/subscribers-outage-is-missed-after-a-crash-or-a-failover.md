@@ -30,3 +30,7 @@ A node that is ahead of the successor still goes by the old time up to the limit
 ## Tests
 
 `a_crash_and_a_publishers_slow_clock_hide_no_lapse` and `a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row`, in [`subscribers.rs`](../../crates/ingest/tests/ingest/subscribers.rs). Both were expected failures. A new one there has a crash as well as a node that is ahead.
+
+## Second reading
+
+A cluster followed a real subscriber under steady writes, through kills and a pause of the leader, and restarts and crashes of Postgres with and without one. No guest got a row from over 1 s after her expiry, and a client without `now()` never refetched. The two cases above were not staged there.

@@ -17,3 +17,7 @@ If the history differs, the request counts as overtaken. The node then answers i
 ## Test
 
 `a_window_that_is_growing_is_admitted_again_and_keeps_its_rows`, in the serve crate's `incarnations.rs`.
+
+## Second reading
+
+It found nothing.

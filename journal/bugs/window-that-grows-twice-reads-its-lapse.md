@@ -17,3 +17,7 @@ The larger window got a fresh seal, which said nothing of the lapse that the sma
 ## Test
 
 `a_window_that_grows_twice_still_cannot_read_its_lapse`, in [`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs).
+
+## Second reading
+
+A reading of the seals, growth and the record of terms found no other way into a lapse. The script passes.

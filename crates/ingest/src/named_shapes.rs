@@ -59,6 +59,9 @@ pub async fn carry_over(session: &dyn SourceSession, saved: Option<&SavedLog>) -
     let possible = kept.iter().filter(|it| saved.is_none() || is_of(it, followed) || is_of(it, here));
     // A change of address looks the same as another deployment's physical copy, unless the log has the same versions.
     let may_be_copy = session.were_shapes_kept_elsewhere().await?;
+    if may_be_copy && saved.is_none() {
+        versions.extend(kept.iter().filter(|it| is_of(it, here)).filter_map(|it| it.revision_alone()));
+    }
     versions.extend(possible.map(|it| carry(it, is_of(it, followed) && !may_be_copy)));
     replace(session, &kept, versions).await.map(drop)
 }

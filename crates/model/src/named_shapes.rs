@@ -137,6 +137,14 @@ impl ShapesVersion {
         hearsay
     }
 
+    /// What is safe to keep of a version that may be another deployment's, if it has a revision and no pool. It lists no
+    /// node's file, so it is never served, but it still [contests](ShapesVersion::may_replace) lower revisions.
+    pub fn revision_alone(&self) -> Option<ShapesVersion> {
+        let files = vec![FileId::of(&format!("revision {}", self.text))];
+        (self.revision.is_some() && self.pool.is_none() && !self.is_hearsay)
+            .then(|| ShapesVersion { files, ..self.clone() })
+    }
+
     pub fn shares_a_shape_with(&self, other: &ShapesVersion) -> bool {
         self.defined_in.keys().any(|name| other.defined_in.contains_key(name))
     }

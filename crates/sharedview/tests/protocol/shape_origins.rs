@@ -286,6 +286,28 @@ async fn a_physical_copy_at_another_address_does_not_bring_its_shapes_into_force
 }
 
 #[tokio::test]
+async fn a_revision_with_no_pool_outlasts_the_log_and_the_databases_address() -> Result<()> {
+    let latest = format!("revision = 3{}", tight());
+    let (mut postgres, file, mut engine) = single(&format!("revision = 2{}", tight())).await?;
+    change(&engine, &file, &latest)?;
+    recorded(&engine, "revision = 3").await?;
+    let restored = async |postgres: &Postgres| {
+        let copy = postgres.standby(sv_testbed::free_port()?, &[]).await?;
+        copy.promote().await.map(|_| copy)
+    };
+    let (file, flags) = file_of(&format!("revision = 1{LOOSE}"))?;
+    for _ in 0..2 {
+        engine.stop().await?;
+        postgres = restored(&postgres).await?;
+        engine = Engine::start_with(flags.clone().flag("--database-url", postgres.url())).await?;
+        refuses(&engine, "added, mine, retired").await?;
+    }
+    change(&engine, &file, &latest)?;
+    assert_eq!(first_rows(&engine).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test]
 #[should_panic(expected = "the original's shapes are served")]
 async fn known_issue_a_running_node_takes_the_shapes_of_a_physical_copy_at_its_originals_address() {
     let rows_after_refresh = async {
