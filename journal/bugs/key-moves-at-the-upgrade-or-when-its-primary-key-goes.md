@@ -30,3 +30,7 @@ A primary key is remembered by its names. So it is forgotten if it is renamed an
 ## Tests
 
 `the_key_stays_when_its_index_is_rebuilt_just_after_the_upgrade` and `the_key_stays_when_a_primary_key_becomes_a_unique_constraint`, in [`unique_keys.rs`](../../crates/postgres/tests/source/unique_keys.rs) of `postgres`. An expected failure there shows what is left.
+
+## Second reading
+
+A subscriber that was prepared under `e2cbe868` stopped at the upgrade. It went on once it had both `key_choices` and the new column `watched.key_indexes`, which the upgrade step had left out.

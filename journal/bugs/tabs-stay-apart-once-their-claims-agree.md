@@ -21,3 +21,7 @@ One message between tabs for each answer of the leader's `token`.
 ## Test
 
 In `clients/typescript/test/tabs.test.ts`: "tabs share a connection again once the … has the new session too" and "tabs go on sharing a connection when one with other claims has gone". In Chromium, three tabs also switched organization 14 times while the engine paused, and none went back to another's rows.
+
+## Second reading
+
+In Chromium, the first tab switched, reloaded or changed its user in nine ways while another was apart. Switching back and forth showed [an older bug](switch-and-back-shows-another-tab-other-rows.md). Writes were not tried.

@@ -651,6 +651,34 @@ tabStory("tabs go on sharing a connection when one with other claims has gone", 
   assert.equal(browser.world.engine.links.size, 1)
 })
 
+tabStory(
+  "a tab copies no rows that its leader has brought back from another organization",
+  async (browser, ...tabs) => {
+    for (const tab of tabs) tab.crash()
+    const open = (org: () => number) =>
+      browser.open("ada", ["others"], { user: () => "ada", token: () => tokenOf("ada", { org: org() }) })
+    let org = 1
+    const leader = open(() => org)
+    await browser.agrees()
+    const follower = open(() => 1)
+    await browser.agrees()
+    const { position } = follower.client
+    org = 2
+    void leader.client.refresh()
+    await browser.world.run()
+    browser.world.write()
+    await browser.world.run()
+    assert(leader.client.position! > position!)
+    org = 1
+    void leader.client.refresh()
+    // The engine does not answer meanwhile.
+    for (let time = 0; time < 1000; time += 100) await browser.world.clock.pass(100)
+    assert.equal(follower.client.position, position, "it has copied another organization's rows")
+    await browser.agrees()
+    assert.equal(browser.world.engine.links.size, 1)
+  },
+)
+
 tabStory("tabs that switch organization together go on sharing", async (browser, ...tabs) => {
   for (const tab of tabs) tab.crash()
   let org = "1"

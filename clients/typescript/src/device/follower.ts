@@ -166,9 +166,11 @@ export class Follower {
   }
 
   /** A later position counts only once the engine has confirmed it, since a restore of Postgres may have undone it. */
-  #losesNothingBy({ resume, isLive, version, missing }: Report): boolean {
+  #losesNothingBy({ resume, isLive, isInDoubt, version, missing }: Report): boolean {
     const { results, resume: own } = this.session.client.core.state
     if (results.size === 0) return true
+    // The leader may just have come back from another organization.
+    if (isInDoubt && !this.session.client.ownership.isInDoubt) return false
     if (version !== this.#version || [...missing].some(([key, it]) => results.has(key) && !it?.isFinal)) return false
     if (resume.cursor === own.cursor && resume.cursorCheck === own.cursorCheck) return true
     return isLive && BigInt(resume.cursor!) >= BigInt(own.cursor!)

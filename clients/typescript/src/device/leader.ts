@@ -110,6 +110,7 @@ export class Leader {
       number: tab.number++,
       resume,
       author: this.session.organization.author(),
+      isInDoubt: this.session.client.ownership.isInDoubt,
       expiry: claimsOf(this.session.client.token.text)?.exp,
       isLive: core.status(results.keys().next().value!) === "live",
       isHidden: isHidden(),

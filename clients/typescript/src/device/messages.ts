@@ -58,6 +58,8 @@ export interface Report {
   resume: ResumeToken
   /** What the leader's token says, if the tabs are grouped by the app's `user`. */
   author?: Author
+  /** Whether the leader's rows may still be those of its former claims. */
+  isInDoubt?: boolean
   /** When the leader's token expires, in seconds. */
   expiry?: number
   isLive: boolean
