@@ -17,3 +17,7 @@ A 400 for a narrowed query that has never been served ends the collection's effe
 ## Test
 
 In `clients/typescript/test/live/collections.ts`: "an effect is told if the engine refuses the filter of its join".
+
+## Second reading
+
+Another reading of the fix found nothing, and reran its script.

@@ -21,3 +21,7 @@ The requests of a refetch that compares rows count as one page.
 ## Test
 
 In `clients/typescript/test/network.test.ts`: "a first sync goes on although a token expires before each of its pages".
+
+## Second reading
+
+After two expiries, a token of another organization or user got only its own rows, and one that stayed expired ended the sync.
