@@ -270,6 +270,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 Each is fixed unless its file says otherwise. Many were caused by the first fix. Their scripts are not in the repository, which has a test in place of each.
 
 - [The advice for a truncated date was refused too](advice-for-a-truncated-date-is-refused.md)
+- [Signed tokens that can be read in two ways passed](ambiguous-tokens-pass.md)
 - [Another database at the same address took a log that had no leader](another-database-at-the-same-address-takes-the-log.md)
 - [A transaction of the app's stalled a load of PGlite](app-transaction-stalls-a-load-of-pglite.md)
 - [A filter on an array of a domain missed an item that Postgres rounds](array-of-a-domain-misses-a-rounded-item.md)
@@ -278,13 +279,17 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A local bulk job stalled all the clients of a subscriber](bulk-job-stalls-a-subscribers-clients.md)
 - [A busy table never joined under a short `deadlock_timeout`](busy-table-never-joins-under-a-short-deadlock-timeout.md)
 - [The campaign excused too much, and had no permissions](campaign-excuses-too-much-and-has-no-permissions.md)
+- [A cancellation after a rollback lost a write that had no copy](cancel-after-a-rollback-passes-an-uncopied-write.md)
 - [A card that was moved during a search was in no column](card-moved-during-a-search-is-in-no-column.md)
 - [A check of the token spent a refresh token twice](check-of-the-token-spends-a-refresh-token-twice.md)
 - [The client outgrew 20 KB](client-outgrew-20-kb.md)
 - [A client stayed shut out of PGlite](client-stays-shut-out-of-pglite.md)
+- [A cluster on new disks did not follow a restored dump](cluster-does-not-follow-a-restored-dump.md)
 - [A subscriber that began from a full copy stopped for ever](copied-subscriber-stops.md)
 - [A count by an enum ignored a guess that emptied its only group](count-by-an-enum-ignores-a-guess.md)
 - [A count with a search is blank under repeated moves (open)](count-with-a-search-is-blank-under-repeated-moves.md)
+- [An on-demand filter by a Date lacked rows](date-filter-misses-microseconds.md)
+- [A deferred trigger misses the local settings of a handler's transaction](deferred-trigger-misses-a-local-setting.md)
 - [A column of the demo ended at 1,000 cards](demo-column-ends-at-a-thousand-cards.md)
 - [The demo hid the failures of its API](demo-hides-failures-of-its-api.md)
 - [The demo lost an edited title](demo-loses-an-edited-title.md)
@@ -294,6 +299,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [At an upgrade, the doctor listed admitted tables among the withheld ones](doctor-calls-admitted-tables-withheld-at-an-upgrade.md)
 - [The doctor opened a withheld table once the engine's schema was dropped](doctor-forgets-what-was-withheld-with-the-schema.md)
 - [After the publication was lost, the doctor's SQL left every synced table refused](doctor-leaves-synced-tables-out-after-a-lost-publication.md)
+- [A grant on a dropped column made a role's time zone count](dropped-column-makes-a-writer.md)
 - [An early write sent live queries back to loading](early-write-sends-queries-back-to-loading.md)
 - [An effect that joins hears rows that Postgres never had](effect-that-joins-misses-exits.md)
 - [An emptied store confirmed a write that was never applied](emptied-store-confirms-a-write-that-was-never-applied.md)
@@ -308,6 +314,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A handler's error was misjudged](handlers-error-is-misjudged.md)
 - [A handler's ROLLBACK undid another of its transactions, or hid its refusal](handlers-rollback-undoes-another-transaction.md)
 - [A held checkpoint confirmed the former organization's rows](held-checkpoint-confirms-the-former-organization.md)
+- [A handler that hung kept out its write's cancellation](hung-handler-keeps-out-a-cancellation.md)
 - [An idle serve node took the busy ones out of the load balancer](idle-node-fails-the-busy-ones.md)
 - [The orders of idle private followers had new queries refused](idle-private-orders-refuse-new-queries.md)
 - [The import guessed the server's time zone](import-guesses-the-servers-time-zone.md)
@@ -316,6 +323,8 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [An imported function lost a collation that ignores case](imported-function-loses-a-collation-that-ignores-case.md)
 - [An imported policy gave every tenant's rows to a token with none](imported-policy-opens-every-tenant-to-a-token-with-none.md)
 - [An imported policy printed `json` as `jsonb`](imported-policy-prints-json-as-jsonb.md)
+- [A first sync lacked rows if an index's function could mean two others](index-function-resolves-to-a-namesake.md)
+- [Rebuilding a key's index during an outage makes its table's clients refetch](index-work-in-an-outage-refetches.md)
 - [The judges raised false alarms](judge-of-the-campaign-raises-false-alarms.md)
 - [Kestrel ended without a verdict](kestrel-ends-without-a-verdict.md)
 - [A key moved at the upgrade, or when its primary key became a unique constraint](key-moves-at-the-upgrade-or-when-its-primary-key-goes.md)
@@ -327,7 +336,9 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A mark for `CLUSTER` that is taken back costs a refetch (open)](mark-for-cluster-that-is-taken-back-costs-a-refetch.md)
 - [A subscriber lost the shapes in force, or stopped at their next change](move-by-logical-replication-loses-the-shapes.md)
 - [A new node vouched for one that nobody could call](new-node-vouches-for-an-unreachable-one.md)
+- [A new session deletes the app's own columns in PGlite](new-session-deletes-own-columns.md)
 - [A node that moves with a new file no longer followed its fellows](node-that-moves-with-a-new-file-leaves-its-fellows.md)
+- [An older engine's rows were shown in place of a count](old-engine-ignores-a-grouping.md)
 - [A tab of the earlier build overtakes a new tab's writes](old-tab-overtakes-a-new-tabs-write.md)
 - [One locked table hides a revocation from PGlite](one-locked-table-hides-a-revocation-from-pglite.md)
 - [One odd text ended a count by text](one-odd-text-ends-a-count-by-text.md)
@@ -341,14 +352,17 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A PGlite store of `e2cbe868` was trusted once](pglite-store-of-e2cbe868-is-trusted-once.md)
 - [A physical copy brought its shapes along](physical-copy-brings-its-shapes-along.md)
 - [A client that polls without `live` was sent net changes long after its first sync](poller-is-sent-net-changes-long-after-its-first-sync.md)
+- [A row that is pushed out of a window loses its later guess](pushed-out-row-loses-its-guess.md)
 - [React showed a ready and empty list](react-shows-a-ready-and-empty-list.md)
 - [A ready join lacked its partners](ready-join-lacks-its-partners.md)
 - [In a large catalog, a plain `REINDEX` made clients refetch](rebuild-in-a-large-catalog-makes-clients-refetch.md)
 - [A browser could not read why it must refetch](refetch-reason-is-hidden-from-browsers.md)
+- [A count by an enum goes back between two confirmations](refilled-group-of-an-enum-flickers.md)
 - [An effect was not told that its join had been refused](refused-join-tells-no-effect.md)
 - [An outbox of format 1 waited for a token with no issuer](released-outbox-is-not-delivered.md)
 - [A write of `e2cbe868` went with any token that is no JWT](released-write-goes-with-any-opaque-token.md)
 - [A renewed opaque token erased the saved rows in an outage](renewed-token-erases-saved-rows-in-an-outage.md)
+- [After a restore at another address, a lower revision was served](restore-elsewhere-serves-a-lower-revision.md)
 - [A returning user's new stream of subsets was told to refetch](returning-users-first-subset-refetches.md)
 - [After a canary, a rollback by restarts ended in 503s](rollback-after-a-canary-is-refused.md)
 - [A rollback to a lower revision kept serving the higher](rollback-to-a-lower-revision-keeps-the-higher.md)
@@ -376,12 +390,14 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [Tabs kept two connections after their claims agreed again](tabs-stay-apart-once-their-claims-agree.md)
 - [TanStack DB was ready and empty before it failed](tanstack-is-ready-and-empty-before-it-fails.md)
 - [The test of a new child raced the monitor](test-of-a-new-child-raced-the-monitor.md)
+- [A text in a handler's statement was taken for a local setting](text-is-taken-for-a-local-setting.md)
 - [A client's time filter reads beyond its budget](time-filter-reads-beyond-its-budget.md)
 - [A token with a time in it kept a slow query from loading](token-with-a-time-in-it-starves-a-slow-query.md)
 - [Two expired tokens ended a long first sync](two-expiries-end-a-first-sync.md)
 - [Two late offers make a signed client refetch](two-late-offers-make-a-signed-client-refetch.md)
 - [A standby kept leaving the only NATS server that was up](two-nats-servers-lost.md)
 - [A write that a failover undid was overtaken in another organization](undone-write-is-overtaken-in-another-organization.md)
+- [An undo lost its row if nothing had read the query](unread-undo-loses-its-row.md)
 - [The upgrade of a busy subscriber's cluster made everybody refetch](upgrade-of-a-subscriber-ends-the-epoch.md)
 - [A file in force with a capital M stopped an upgrade](upgrade-with-months-in-force-serves-no-shape.md)
 - [A waiting list kept Node.js alive after its client had closed](waiting-list-keeps-node-alive.md)
@@ -459,6 +475,12 @@ Every script has been fixed, tried or weighed. These older issues have not. [The
 | The story `15_a_window` | It has one read fewer, and the same events. | yes |
 | Two tests of a long resume, in `lapses.rs` | The same history has smaller transactions and pages. One asks for more progress from each token. Both still fail without their fixes. | yes: the assertions are as strict, and **the workload is easier** |
 | Four tests of short tokens | Three expected failures became tests. That of a large commit by POST first warms its subscription. | yes |
+| The judge in `model/writing.ts` | It takes all guesses or none while a shape has no rows, since it rejected a right guess in seed 43. | yes |
+| The takeover of a store of your own | Its expected failure allowed 1 s of the model's time, and the four tests that replace it allow 40 s. | yes |
+| `savedWrites` in `writes.test.ts` | It leaves out the copies for older tabs, which other tests count. | yes |
+| Two stories of an engine that is too old | They were deleted with their check, which [gave a wrong answer](old-engine-ignores-a-grouping.md). Their reader restored both. | yes |
+| The story of a proxy's redirect; `sid` in `tabs.test.ts` | The first became six, and no longer counts requests. Tabs of two sessions must no longer share rows. | yes |
+| Five tests of a lower `revision` | They require a 503 for the shapes that differ, where they required the newer rows. | yes |
 
 The unit test of versions of shapes asks `shapes_after` in place of a deleted function, with the same expectations. The scripts' Postgres no longer limits its slots. A script that is `timed` does not fail CI when it passes.
 
@@ -481,6 +503,10 @@ The manual now states these more weakly than at `e2cbe868`. Each buys a right an
 - On a subscriber, queries with `now()` refetch after an outage.
 - A transaction that fills Postgres's disk as it is decoded makes everybody refetch.
 - A serve node that stays overloaded for a minute ends some open queries.
+- A node with a lower `revision` refuses the shapes that differ, where it served the newer ones.
+- A key's index that is rebuilt while no leader is connected makes its table refetch.
+- A cluster on new disks refuses a dump that is restored on a new server at the same address, until its log is deleted.
+- Tokens need Postgres's clock within 5 s of their issuer's. That is [an open leak](skewed-clock-reveals-a-lapse.md), and buys nothing.
 
 ## Runs that failed while fixing
 
@@ -517,6 +543,12 @@ Up to nine builds and test runs shared 32 cores, with a load average of 80 to 14
 - `admitted/node-outside-the-balancer-empties-a-late-one` failed in a run of all 166 scripts beside `.ci/run`, with all 300 clients refused. It then passed twice. That run left no log. [A likely cause](node-outside-the-balancer-empties-a-late-one.md) was reproduced under harder starvation, and fixed.
 - `.ci/run` at `382de411` failed in a test of an unreachable leader, for [a real bug](new-node-vouches-for-an-unreachable-one.md).
 - `a_catch_up_by_post_keeps_its_progress_from_token_to_token` failed once at a load of over 100, and then in every run with a third of a core. [It raced a clock](long-resume-by-post-starts-again-at-each-token.md#test).
+- The first three runs of Kestrel's rough mix [ended without a verdict](kestrel-ends-without-a-verdict.md).
+- A first form of the trigger on restored rows broke three of the source's tests, and was redone.
+- `large::a_million_rows…` took 406 MiB once beside a build, where 400 are allowed. Alone it took 340 and 342, and `a105ae6d` took 359.
+- `a_subset_that_chooses_its_own_keys_pays…` got a 503 behind an edge once more, on four busy cores. It is still not traced.
+- The first form of the expected failure for an import in a cluster missed its bug in 2 runs of 7.
+- Of 200 engines that started eight at a time on one server, six gave one 503. Two were traced to a race to create a role.
 
 # The bugs found earlier
 
