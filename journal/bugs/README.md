@@ -373,6 +373,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [SIGHUP killed a node that takes no clients](sighup-kills-a-node-that-takes-no-clients.md)
 - [`SIGHUP` killed a node with no shapes](sighup-kills-a-node-with-no-shapes.md)
 - [A sign-out shut the next client out of PGlite](sign-out-shuts-the-next-client-out-of-pglite.md)
+- [A skewed clock reveals part of a lapse](skewed-clock-reveals-a-lapse.md)
 - [A first sync of busy rows may never end if its pages outlast its tokens](slow-first-sync-lapses-for-ever.md)
 - [A slow query froze a server-rendered page](slow-query-freezes-a-server-rendered-page.md)
 - [A slow refetch ended every effect](slow-refetch-ends-effects.md)
@@ -385,6 +386,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A subscriber's outage was missed after a crash or a failover](subscribers-outage-is-missed-after-a-crash-or-a-failover.md)
 - [A subscriber's slot waited for the whole backlog of an outage](subscribers-slot-waits-for-the-whole-backlog.md)
 - [A migration that swaps names opens a hidden column](swapped-names-open-a-hidden-column.md)
+- [A tab showed the rows that its leader had brought back from another organization](switch-and-back-shows-another-tab-other-rows.md)
 - [A tab showed the rows of another tab's organization](tabs-of-one-user-share-another-organizations-rows.md)
 - [Two tabs that could not save kept each other trying](tabs-spin-while-the-store-is-full.md)
 - [Tabs kept two connections after their claims agreed again](tabs-stay-apart-once-their-claims-agree.md)
@@ -506,6 +508,7 @@ The manual now states these more weakly than at `e2cbe868`. Each buys a right an
 - A node with a lower `revision` refuses the shapes that differ, where it served the newer ones.
 - A key's index that is rebuilt while no leader is connected makes its table refetch.
 - A cluster on new disks refuses a dump that is restored on a new server at the same address, until its log is deleted.
+- A subscriber to all tables stops at the upgrade, until it has the engine's new table and column.
 - Tokens need Postgres's clock within 5 s of their issuer's. That is [an open leak](skewed-clock-reveals-a-lapse.md), and buys nothing.
 
 ## Runs that failed while fixing
