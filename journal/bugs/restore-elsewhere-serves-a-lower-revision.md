@@ -21,3 +21,7 @@ A new deployment on a physical copy refuses the differing shapes if neither its 
 ## Test
 
 `a_revision_with_no_pool_outlasts_the_log_and_the_databases_address`, in [`shape_origins.rs`](../../crates/sharedview/tests/protocol/shape_origins.rs).
+
+## Second reading
+
+An upgrade of Postgres and a dump [had the same hole](upgrade-or-dump-serves-a-lower-revision.md). The original's revision could also hide a copy's own deploys from each other, which that fix ends too.

@@ -54,15 +54,17 @@ pub async fn carry_over(session: &dyn SourceSession, saved: Option<&SavedLog>) -
     };
     let is_logs_source = followed == here || kept.iter().any(|it| is_of(it, followed));
     let logged = saved.iter().flat_map(|it| &it.checkpoint.catalog.named_shapes);
-    let mut versions = Vec::from_iter(logged.map(|it| carry(it, is_logs_source)));
+    let mut versions = Vec::from_iter(logged.clone().map(|it| carry(it, is_logs_source)));
     // With no log, an upgrade of Postgres looks the same as another deployment's dump.
     let possible = kept.iter().filter(|it| saved.is_none() || is_of(it, followed) || is_of(it, here));
     // A change of address looks the same as another deployment's physical copy, unless the log has the same versions.
     let may_be_copy = session.were_shapes_kept_elsewhere().await?;
-    if may_be_copy && saved.is_none() {
-        versions.extend(kept.iter().filter(|it| is_of(it, here)).filter_map(|it| it.revision_alone()));
-    }
-    versions.extend(possible.map(|it| carry(it, is_of(it, followed) && !may_be_copy)));
+    let is_ours = |it: &ShapesVersion| is_of(it, followed) && !may_be_copy;
+    // Hearsay contests only related files, so the best record that is left must still refuse lower revisions.
+    let doubted = logged.filter(|_| !is_logs_source);
+    let doubted = doubted.chain(kept.iter().filter(|it| saved.is_none() && !is_ours(it)));
+    versions.extend(doubted.filter_map(|it| it.revision_alone()));
+    versions.extend(possible.map(|it| carry(it, is_ours(it))));
     replace(session, &kept, versions).await.map(drop)
 }
 

@@ -24,6 +24,10 @@ impl FileId {
         FileId(u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes")))
     }
 
+    fn of_revision_alone(text: &str) -> FileId {
+        FileId::of(&format!("revision {text}"))
+    }
+
     fn as_hearsay(self) -> FileId {
         FileId::of(&format!("hearsay {}", self.0))
     }
@@ -108,7 +112,9 @@ impl ShapesVersion {
 
     /// Whether the catalog needs no entry for the other beside this one. Each deploy would otherwise leave one behind.
     fn stands_for(&self, other: &ShapesVersion) -> bool {
-        self.settles(other) || !self.is_hearsay && other.files.len() == 1 && self.may_replace(other)
+        // Another deployment's revision must not hide this one's deploys from each other.
+        let is_ours = || !self.is_hearsay && self.files[0] != FileId::of_revision_alone(&self.text);
+        self.settles(other) || other.files.len() == 1 && self.may_replace(other) && is_ours()
     }
 
     /// Which of two related versions is in force. The revisions decide, and then the dates. But a node that was away can
@@ -140,7 +146,7 @@ impl ShapesVersion {
     /// What is safe to keep of a version that may be another deployment's, if it has a revision and no pool. It lists no
     /// node's file, so it is never served, but it still [contests](ShapesVersion::may_replace) lower revisions.
     pub fn revision_alone(&self) -> Option<ShapesVersion> {
-        let files = vec![FileId::of(&format!("revision {}", self.text))];
+        let files = vec![FileId::of_revision_alone(&self.text)];
         (self.revision.is_some() && self.pool.is_none() && !self.is_hearsay)
             .then(|| ShapesVersion { files, ..self.clone() })
     }
@@ -255,6 +261,18 @@ mod tests {
                 pool.is_none()
             );
         }
+    }
+
+    #[test]
+    fn another_deployments_revision_hides_no_deploy_from_an_earlier_one() {
+        let [first, second, foreign] =
+            [1, 2, 9].map(|it| ShapesVersion { revision: Some(it), ..version(it, &[&it.to_string()]) });
+        let mut catalog = Catalog::default();
+        for it in [foreign.revision_alone().unwrap(), first.clone(), second] {
+            catalog.change_shapes(it);
+        }
+        let contesting = catalog.named_shapes.iter().filter(|it| it.may_replace(&first));
+        assert_eq!(Vec::from_iter(contesting.map(|it| &*it.text)), ["2", "9"]);
     }
 
     #[test]

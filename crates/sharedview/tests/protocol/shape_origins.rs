@@ -308,6 +308,33 @@ async fn a_revision_with_no_pool_outlasts_the_log_and_the_databases_address() ->
 }
 
 #[tokio::test]
+async fn a_revision_with_no_pool_outlasts_a_move_to_a_new_database_in_a_dump_or_in_the_log() -> Result<()> {
+    let latest = format!("revision = 3{}", tight());
+    for has_log in [false, true] {
+        let (old, file, mut engine) = single(&format!("revision = 2{}", tight())).await?;
+        change(&engine, &file, &latest)?;
+        recorded(&engine, "revision = 3").await?;
+        engine.stop().await?;
+        let new = Postgres::start().await?;
+        new.execute(TASKS).await?;
+        let (file, mut flags) = file_of(&format!("revision = 1{LOOSE}"))?;
+        if has_log {
+            fs::remove_file(engine.data_dir().join("shapes-in-force.json"))?;
+            flags.data_dir = Some(engine.data_dir());
+        } else {
+            Engine::start(&new.url()).await?.stop().await?;
+            restore(&old, &new).await?;
+            drop_slots(&new).await?;
+        }
+        let moved = Engine::start_with(flags.flag("--database-url", new.url())).await?;
+        refuses(&moved, "added, mine, retired").await?;
+        change(&moved, &file, &latest)?;
+        assert_eq!(first_rows(&moved).await?, [1]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 #[should_panic(expected = "the original's shapes are served")]
 async fn known_issue_a_running_node_takes_the_shapes_of_a_physical_copy_at_its_originals_address() {
     let rows_after_refresh = async {
