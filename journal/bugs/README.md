@@ -402,6 +402,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [An undo lost its row if nothing had read the query](unread-undo-loses-its-row.md)
 - [The upgrade of a busy subscriber's cluster made everybody refetch](upgrade-of-a-subscriber-ends-the-epoch.md)
 - [After a major upgrade or a restored dump, a lower revision was served](upgrade-or-dump-serves-a-lower-revision.md)
+- [The upgrade stopped a subscriber to all tables](upgrade-stops-a-subscriber.md)
 - [A file in force with a capital M stopped an upgrade](upgrade-with-months-in-force-serves-no-shape.md)
 - [A waiting list kept Node.js alive after its client had closed](waiting-list-keeps-node-alive.md)
 - [A write that was made during a switch took the new organization](write-during-a-switch-takes-the-new-organization.md)

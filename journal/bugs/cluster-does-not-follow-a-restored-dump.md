@@ -27,3 +27,7 @@ Each node logs the remedy. With two nodes, only about a quarter of the health ch
 ## Tests
 
 In `claims.rs` of `ingest`: `a_database_that_is_made_again_on_the_running_server_is_followed_by_a_node_with_a_new_disk`, and `known_issue_a_dump_that_is_restored_on_a_new_server_is_followed_by_a_node_with_a_new_disk` for what is left.
+
+## Second reading
+
+A second model read the change and ran its tests, and found no fault.

@@ -33,4 +33,4 @@ A primary key is remembered by its names. So it is forgotten if it is renamed an
 
 ## Second reading
 
-A subscriber that was prepared under `e2cbe868` stopped at the upgrade. It went on once it had both `key_choices` and the new column `watched.key_indexes`, which the upgrade step had left out.
+A subscriber that was prepared under `e2cbe868` stopped at the upgrade. It went on once it had both `key_choices` and the new column `watched.key_indexes`, which the upgrade step had left out. The upgrade now [waits for that](upgrade-stops-a-subscriber.md).

@@ -44,6 +44,9 @@ SELECT json_build_object(
       'is_trusted', nspowner = me.oid OR owner.rolsuper
         OR NOT me.rolsuper AND pg_has_role(nspowner, db.datdba, 'USAGE') AND owner.rolcreaterole,
       'is_ours', pg_has_role(nspowner, 'USAGE'),
+      'would_outgrow_subscribers', EXISTS (SELECT FROM pg_class c WHERE relnamespace = n.oid AND relname = 'watched'
+        AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'key_indexes')
+        AND obj_description(c.oid, 'pg_class') IS DISTINCT FROM 'subscribers have key_indexes'),
       'is_subscribed', EXISTS (SELECT FROM pg_subscription_rel JOIN pg_class c ON c.oid = srrelid WHERE relnamespace = n.oid))
     FROM pg_namespace n JOIN pg_roles owner ON owner.oid = nspowner WHERE nspname = '@name@'),
   'slot_name', wanted,

@@ -42,7 +42,25 @@ pub fn examine(server: &Server, found: &Condition, target: &Target) -> Vec<Findi
             fix: format!("-- give the engine another --name, or: ALTER ROLE {name} SET search_path = public;"),
         });
     }
-    if let Some(publication) = &server.all_tables_publication {
+    if let Some(publication) = &server.all_tables_publication
+        && server.has_other_subscribers
+        && server.schema.as_ref().is_some_and(|schema| schema.would_outgrow_subscribers)
+    {
+        findings.push(Finding {
+            severity: Severity::Error,
+            problem: format!(
+                "the publication {publication} is FOR ALL TABLES, and the upgrade adds a table and a column to the \
+                schema {name}. A Postgres subscriber that lacks them would stop replicating"
+            ),
+            // The types are the real ones, since the subscriber may be a full copy.
+            fix: format!(
+                "-- on each Postgres subscriber, run: ALTER TABLE {name}.watched ADD IF NOT EXISTS key_indexes jsonb; \
+                CREATE TABLE IF NOT EXISTS {name}.key_choices (rank int, relation oid, key_numbers int2[], schema_name name, \
+                table_name name, key_names name[]); ALTER TABLE {name}.key_choices REPLICA IDENTITY FULL;\n\
+                -- then, or if there is none, run here: COMMENT ON TABLE {name}.watched IS 'subscribers have key_indexes';"
+            ),
+        });
+    } else if let Some(publication) = &server.all_tables_publication {
         // An operator who makes the schema, even an empty one, has chosen to go ahead.
         let is_unasked = server.schema.is_none() && server.has_other_subscribers;
         let mut fix = format!(

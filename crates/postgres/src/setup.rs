@@ -80,6 +80,8 @@ pub struct Provider {
 pub struct Schema {
     pub is_trusted: bool,
     pub is_ours: bool,
+    /// Whether an upgrade would add a table and a column, and no operator has said that subscribers have them.
+    pub would_outgrow_subscribers: bool,
     /// Whether a subscription writes to its tables what another database's engine does.
     pub is_subscribed: bool,
 }

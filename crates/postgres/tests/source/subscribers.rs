@@ -11,6 +11,7 @@ use crate::follower::{Follower, ROLES, Role, dumpable, name, refusal, set_up, so
 
 on_each_version!(
     the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts,
+    an_upgrade_waits_until_subscribers_have_its_new_table_and_column,
     a_table_keeps_the_identity_by_which_a_subscription_finds_its_rows,
     a_later_subscription_gets_that_identity_back,
     a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it,
@@ -56,6 +57,35 @@ async fn the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts(
     assert_eq!(follower.news().await?, ["left"]);
     follower.join("t").await?;
     publisher.execute("INSERT INTO t VALUES (1)").await?;
+    until(&subscriber, "SELECT EXISTS (TABLE t)").await
+}
+
+async fn an_upgrade_waits_until_subscribers_have_its_new_table_and_column(
+    options: PostgresOptions,
+) -> Result<()> {
+    let ((publisher, mut follower), subscriber) =
+        tokio::try_join!(start(options.clone(), TABLE), Postgres::start_with(options))?;
+    follower.join("t").await?;
+    follower.stop(&publisher).await?;
+    let as_released = "COMMENT ON SCHEMA sharedview IS 'Installed by sharedview: version 35, checksum 0';
+        DROP TABLE sharedview.key_choices CASCADE; ALTER TABLE sharedview.watched DROP key_indexes;
+        CREATE PUBLICATION everything FOR ALL TABLES";
+    publisher.execute(as_released).await?;
+    let tables: String = publisher.connect().await?.query_one(documented_query(), &[]).await?.get(0);
+    subscriber.execute(&format!("{TABLE}; {tables}")).await?;
+    let subscribe = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", publisher.url());
+    subscriber.execute(&format!("{subscribe} WITH (copy_data = false)")).await?;
+
+    let said = refusal(PostgresSource::new(source_config(publisher.url()))?.open(false).await);
+    let statements_after = |words| said.split_once(words).unwrap().1.rsplit_once(';').unwrap().0;
+    let on_subscriber = statements_after("subscriber, run: ").split_once("; --").unwrap().0;
+    subscriber.execute(on_subscriber).await?;
+    publisher.execute(statements_after("run here: ")).await?;
+    let mut follower = Follower::open(&publisher.url(), Catalog::default()).await?;
+    publisher.execute("CREATE TABLE keyless (n int NOT NULL UNIQUE)").await?;
+    follower.join("keyless").await?;
+    until(&publisher, "SELECT EXISTS (TABLE sharedview.key_choices)").await?;
+    publisher.execute("UPDATE sharedview.watched SET bucket = bucket; INSERT INTO t VALUES (1)").await?;
     until(&subscriber, "SELECT EXISTS (TABLE t)").await
 }
 
