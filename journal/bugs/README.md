@@ -289,6 +289,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A count by an enum ignored a guess that emptied its only group](count-by-an-enum-ignores-a-guess.md)
 - [A count with a search is blank under repeated moves (open)](count-with-a-search-is-blank-under-repeated-moves.md)
 - [An on-demand filter by a Date lacked rows](date-filter-misses-microseconds.md)
+- [An on-demand join by a Date lacks partners](date-join-misses-microseconds.md)
 - [A deferred trigger misses the local settings of a handler's transaction](deferred-trigger-misses-a-local-setting.md)
 - [A column of the demo ended at 1,000 cards](demo-column-ends-at-a-thousand-cards.md)
 - [The demo hid the failures of its API](demo-hides-failures-of-its-api.md)

@@ -16,8 +16,12 @@ If the parser gives the same value for a millisecond's last microsecond, `<=` an
 
 ## Cost and limits
 
-A list of over 20 such times is tested only by TanStack DB, so the rows are loaded without that condition. By reading, a join whose key is such a time still asks for exact values. A parser that rounds, where `Date` cuts off, is treated as before.
+A list of over 20 such times is tested only by TanStack DB, so the rows are loaded without that condition. A parser that rounds, where `Date` cuts off, is treated as before.
 
 ## Test
 
 In `clients/typescript/test/live/collections.ts`: "a time whose microseconds the parser drops is found by its millisecond".
+
+## Second reading
+
+With a cluster, 88 filters on four kinds of timestamp gave the same rows on demand as in a whole collection. [A join by such a time](date-join-misses-microseconds.md) did not.

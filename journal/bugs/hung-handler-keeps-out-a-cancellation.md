@@ -17,3 +17,7 @@ A handler that has sent no statement for ten minutes is given up. Its transactio
 ## Test
 
 In `clients/typescript/test/live/guesses.test.ts`: "a handler that hangs is given up after ten minutes, so that its write can be cancelled".
+
+## Second reading
+
+A reading of the code found nothing. The ten minutes were not waited for again.

@@ -21,3 +21,7 @@ Such a follower waits until the leader's doubt ends, which takes one answer of t
 ## Test
 
 In `clients/typescript/test/tabs.test.ts`: "a tab copies no rows that its leader has brought back from another organization".
+
+## Second reading
+
+In the model of a browser, a follower that is offline keeps its rows while its leader switches and comes back, and both catch up afterwards. That story is now a test. It was not tried in Chromium.

@@ -18,3 +18,7 @@ It reads the tokens that `writes/nesting.ts` reads, and counts brackets. The bod
 ## Tests
 
 In `clients/typescript/test/live/guesses.test.ts`: "a statement's strings, comments and inner calls are not taken for local settings", and four more cases in the test before it.
+
+## Second reading
+
+With Kysely, Knex and Drizzle, the API printed no warning of node-postgres about queued queries. By reading, a setting is no longer seen in a `DO` that names its `LANGUAGE` first, or in the text of an `EXECUTE`. It then outlasts the handler's own transaction, as a function's does.

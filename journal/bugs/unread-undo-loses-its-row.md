@@ -17,3 +17,7 @@ A client that has queries and several pending writes makes a draft after each ch
 ## Test
 
 In `clients/typescript/test/live/guesses.test.ts`: "an undo shows its row although nothing read the query before".
+
+## Second reading
+
+No wrong row was found. On busy cores, a client that read nothing took 10.6 s to make and confirm 1,000 writes, where it had taken 6.5 s.

@@ -679,6 +679,32 @@ tabStory(
   },
 )
 
+tabStory("offline, a tab keeps its rows while its leader switches organization and back", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  const { clock, engine } = browser.world
+  const open = (org: () => number) =>
+    browser.open("ada", ["mine"], { user: () => "ada", token: () => tokenOf("ada", { org: org() }) })
+  let org = 1
+  const leader = open(() => org)
+  await browser.agrees()
+  const follower = open(() => 1)
+  await browser.agrees()
+  const [query] = follower.queries
+  const { rows } = query!
+  assert.notEqual(rows.length, 0)
+  for (let time = 0; time < 20_000; time += 100) {
+    for (const link of [...engine.links]) link.cut()
+    if (time === 1000 || time === 2000) {
+      org = 3 - org
+      void leader.client.refresh()
+    }
+    await clock.pass(100)
+    assert.deepEqual(query!.rows, rows, `after ${time} ms`)
+  }
+  browser.world.write()
+  await browser.agrees(7000)
+})
+
 tabStory("tabs that switch organization together go on sharing", async (browser, ...tabs) => {
   for (const tab of tabs) tab.crash()
   let org = "1"

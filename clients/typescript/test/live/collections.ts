@@ -5,7 +5,7 @@ import { before, describe, type TestContext, test } from "node:test"
 import { setImmediate } from "node:timers/promises"
 import type { ClientOptions } from "../../src/index.js"
 import { createWrites } from "../../src/writes.js"
-import { seeded } from "../helpers.js"
+import { knownIssue, seeded } from "../helpers.js"
 import { Link, tanstacks } from "./adapter-support.js"
 import { WRITERS } from "./api.js"
 import { source, token, until } from "./support.js"
@@ -936,6 +936,22 @@ export function testCollections(version: string): void {
         assert.equal(shown(live), `ready ${ids}`, `${filter}: ${shown(live)}`)
       }
     })
+
+    // In the oldest version such a join ends in an error.
+    if (version === "@tanstack/db")
+      knownIssue("a join by a Date has its partners", /'ready 1,3,board 1'/, async (t) => {
+        await source.query("UPDATE cards SET at = at + '0.0004 s' WHERE id = 2")
+        t.after(() => source.query("UPDATE cards SET at = date_trunc('second', at) WHERE id = 2"))
+        const { all, collection } = app(t, "1", INDEXED, { parsers: { timestamptz: (text) => new Date(text) } })
+        const twins = collection("cards")
+        const joined = db.createLiveQueryCollection(() =>
+          all
+            .leftJoin({ twin: twins }, ({ card, twin }) => db.eq(card.at, twin.at))
+            .select(({ card, twin }) => ({ id: twin.id, board: card.board })),
+        )
+        await joined.preload()
+        assert.equal(shown(joined), "ready 1,2,3", `it shows '${shown(joined)}'`)
+      })
 
     test("times that are parsed as ISO's text are compared in that spelling", async (t) => {
       const { found } = app(t, "1", INDEXED, { parsers: { timestamptz: (text) => new Date(text).toISOString() } })
