@@ -395,6 +395,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [The test of a new child raced the monitor](test-of-a-new-child-raced-the-monitor.md)
 - [A text in a handler's statement was taken for a local setting](text-is-taken-for-a-local-setting.md)
 - [A client's time filter reads beyond its budget](time-filter-reads-beyond-its-budget.md)
+- [A time filter scanned its table despite `--refuse-scans`](time-filter-scans-despite-refuse-scans.md)
 - [A token with a time in it kept a slow query from loading](token-with-a-time-in-it-starves-a-slow-query.md)
 - [Two expired tokens ended a long first sync](two-expiries-end-a-first-sync.md)
 - [Two late offers make a signed client refetch](two-late-offers-make-a-signed-client-refetch.md)
@@ -511,7 +512,9 @@ The manual now states these more weakly than at `e2cbe868`. Each buys a right an
 - A node with a lower `revision` refuses the shapes that differ, where it served the newer ones.
 - A key's index that is rebuilt while no leader is connected makes its table refetch.
 - A cluster on new disks refuses a dump that is restored on a new server at the same address, until its log is deleted.
-- A subscriber to all tables stops at the upgrade, until it has the engine's new table and column.
+- Beside a publication of all tables, the upgrade waits until the operator says that its subscribers have the engine's new table and column.
+- A write waits while the device's store cannot be read, even if it could not be saved.
+- Only tabs with the same claims share a connection, and an on-demand join can load every matching row.
 - Tokens need Postgres's clock within 5 s of their issuer's. That is [an open leak](skewed-clock-reveals-a-lapse.md), and buys nothing.
 
 ## Runs that failed while fixing

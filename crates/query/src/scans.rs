@@ -17,6 +17,11 @@ impl Plan {
         self.own_scans_for(params).chain(related)
     }
 
+    /// The table that the source scans from time to time for the rows that come due, since no B-tree has their times.
+    pub fn table_scanned_by_time(&self) -> Option<&TableName> {
+        self.selects[Plan::OUTER].time_columns().any(|it| !it.is_indexed).then_some(&self.table.name)
+    }
+
     fn own_scans_for<'p>(&'p self, params: &'p Params) -> impl Iterator<Item = &'p TableName> {
         let has_key =
             |path: &AccessPath| matches!(path.keys, Keys::Constant(list) if !params.keys(list).is_empty());

@@ -24,7 +24,8 @@ impl ScanPolicy {
 
     pub fn check(&self, plan: &Plan, params: &Params) -> Result<(), QueryError> {
         let ScanPolicy::Only(_) = self else { return Ok(()) };
-        let Some(table) = plan.tables_scanned_for(params).find(|table| !self.allows(table)) else {
+        let mut scanned = plan.tables_scanned_for(params).chain(plan.table_scanned_by_time());
+        let Some(table) = scanned.find(|table| !self.allows(table)) else {
             return Ok(());
         };
         let message = format!(

@@ -59,7 +59,7 @@ export interface PendingWrite {
 }
 
 export interface Write {
-  /** Resolves when the write would survive a reload. If it rejects, the write is still sent unless `confirmed` rejects too. */
+  /** Resolves when the write would survive a reload. If it rejects, the write is still sent once the store can be read, unless `confirmed` rejects too. */
   readonly saved: Promise<void>
   /** Resolves when the queries have its real result. It rejects with a `Refusal`, or if the client is closed first. */
   readonly confirmed: Promise<void>

@@ -49,6 +49,21 @@ async fn explain_and_the_metrics_name_the_tables_that_are_scanned() {
     comes_to(&world, "sharedview_scan_subscriptions", |count| count == 0.0).await;
 }
 
+/// To find the rows that come due, the source reads the table by that column.
+#[tokio::test]
+async fn a_time_filter_on_an_unindexed_column_is_refused_as_a_scan() {
+    let tables = ["bare", "allowed", "indexed"]
+        .map(|name| format!("CREATE TABLE {name} (id int PRIMARY KEY, due timestamptz)"));
+    let schema = format!("{}; CREATE INDEX ON indexed (due)", tables.join("; "));
+    let world = World::new(&schema, &["--refuse-scans", "--allow-scan", "allowed"]).await;
+    let due = |table| first_sync(table, "id = 1 AND due < now()");
+    let refusal = world.shape(&due("bare")).await;
+    assert!(refusal.status == 400 && refusal.text().contains("would scan all of"), "{refusal:?}");
+    for table in ["allowed", "indexed"] {
+        assert_eq!(world.shape(&due(table)).await.status, 200, "{table}");
+    }
+}
+
 #[tokio::test]
 async fn an_operator_can_refuse_scans_except_of_chosen_tables() {
     let world =
