@@ -4,7 +4,7 @@ This page has two lists: [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [t
 
 # The bugs of `e2cbe868`
 
-Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. [Searches of the first fixes](../searches-of-37179653.md) added the 23 in `cluster`, `devices` and `upkeep`, and [searches of the next](../searches-of-ccd6d130.md) the 23 in `serving`, `browsers` and `deploys`. [The last searches](../searches-of-a105ae6d.md) added the 20 in `engine`, `pages` and `runbooks`. Of those 258, **249 pass and 9 still fail.** Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
+Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searches](../searches-of-e2cbe868.md) added the 26 in `core`, `clients` and `maintenance`. [Searches of the first fixes](../searches-of-37179653.md) added the 23 in `cluster`, `devices` and `upkeep`, and [searches of the next](../searches-of-ccd6d130.md) the 23 in `serving`, `browsers` and `deploys`. [The last searches](../searches-of-a105ae6d.md) added the 20 in `engine`, `pages` and `runbooks`. Of those 258, **249 are fixed and 9 are open.** [The last run of the scripts](#the-last-run-of-the-scripts) has what passed, [the last check](../promises-at-4a650dc1.md) the promises, and [these runs](costs-since-e2cbe868.md) the cost. Many fixes leave a narrower case open, which their files describe, and [the README](../../README.md#known-issues) lists.
 
 ## Fixed, with a script that now passes
 
@@ -383,6 +383,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A slow subset failed the round of restores](slow-subset-fails-the-round-of-restores.md)
 - [A staging cluster of three nodes took production's log](staging-cluster-takes-over-the-log.md)
 - [A standby brought back the file of its start](standby-brings-back-the-file-of-its-start.md)
+- [A stopping store node counts a dead node's copy](stopping-store-counts-a-dead-copy.md)
 - [A subquery that combined a column with itself was served](subquery-that-combines-a-column-with-itself-is-served.md)
 - [A subscriber's outage was missed after a crash or a failover](subscribers-outage-is-missed-after-a-crash-or-a-failover.md)
 - [A subscriber's slot waited for the whole backlog of an outage](subscribers-slot-waits-for-the-whole-backlog.md)
@@ -442,6 +443,18 @@ Every script has been fixed, tried or weighed. These older issues have not. [The
 - **Lateness:** K68 to K84, and K86.
 - **Weakened promises:** K100 to K104 are not restored.
 - **The checkers:** K89 to K98, but for two of K97's tests. K87 and K88 are mended, and [K109 to K125 were read](../eased-tests.md).
+
+## The last run of the scripts
+
+On a release build of `4a650dc1`, beside `.ci/run`, 160 of the reviews' 166 scripts passed, as did the last searches' 20. Four failed, and two gave no verdict.
+
+- Those that failed are `admitted/refusal-shows-that-hidden-rows-are-large`, `operator/dump-without-the-engines-schema-does-not-restore`, and the two of generated columns.
+- Three that passed stay open, since they pass narrowly or only sometimes: the two in `clock` that are listed above, and `related/hidden-related-rows-put-the-node-out-of-service`. `clock/one-users-time-filters-exhaust-memory` had failed on `b8bc4c40`.
+- `assumptions/valid-tokens-of-a-jwks-get-401` gave no verdict, since a token of its control was not accepted within 12 s. It passed about twenty other runs. **That is unexplained.**
+- `writes/one-unreadable-record-loses-all-later-writes` **can no longer give a verdict.** It requires one file for a large write, and [the copy for older tabs](old-tab-overtakes-a-new-tabs-write.md) makes two, so a pending write takes twice the disk. A changed script that expects two passed with either file removed, and with both. Nobody else has checked that change.
+- `restores/going-back-gives-wrong-aggregates` had failed on `b8bc4c40`, for [a bug of a fix](old-engine-ignores-a-grouping.md) that was then mended.
+
+Of the 152 older scripts, 136 passed on `b8bc4c40`, on busy cores, against 138 at `e2cbe868`. The same ten gave no verdict, and that of `pglite-sync` failed. Five in `late` failed, where three had: all are open bugs, and they were not run again on idle cores.
 
 ## Tests that these fixes changed
 
@@ -515,6 +528,7 @@ The manual now states these more weakly than at `e2cbe868`. Each buys a right an
 - Beside a publication of all tables, the upgrade waits until the operator says that its subscribers have the engine's new table and column.
 - A write waits while the device's store cannot be read, even if it could not be saved.
 - Only tabs with the same claims share a connection, and an on-demand join can load every matching row.
+- An aggregate's groups come in byte order if the node lacks their collation, and the unsigned handles of `2b732361` refetch.
 - Tokens need Postgres's clock within 5 s of their issuer's. That is [an open leak](skewed-clock-reveals-a-lapse.md), and buys nothing.
 
 ## Runs that failed while fixing

@@ -20,7 +20,7 @@ A tab of that build that started later, as after a rollback, had heard nothing a
 
 If the new tab closes first, the earlier tab's writes wait until it is reloaded, and its `writes.error` says so. After a rollback, a user who has pending writes of the new build can send no more until that build returns, or the app cancels those writes, which `writes.pending` lists.
 
-Each record of writes costs one more transaction of the store to save, and one more to remove. If the store refuses the copy, or the earlier build erases it at a sign-out, that build does not wait.
+Each record of writes costs one more transaction of the store to save, and one more to remove. The copy has the arguments too, so a pending write takes twice the disk. If the store refuses the copy, or the earlier build erases it at a sign-out, that build does not wait.
 
 ## Test
 

@@ -398,6 +398,21 @@ async fn a_dead_nodes_shards_are_copied_again() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "it left with the last copy")]
+async fn known_issue_a_node_that_leaves_just_after_a_crash_counts_the_dead_copy() {
+    let waits_after = async |gap| {
+        let (world, copies, _) = World::with_stores(3).await;
+        copies[2].state.lock().copying = true;
+        let node = world.network.lock().nodes[&1].clone();
+        world.pause(&[0]);
+        sleep(gap).await;
+        timeout(PATIENCE, node.leave()).await.is_err()
+    };
+    assert!(waits_after(6 * SECOND).await, "the control failed");
+    assert!(waits_after(SECOND / 10).await, "it left with the last copy");
+}
+
+#[tokio::test(start_paused = true)]
 async fn nodes_that_leave_together_wait_to_hand_over_the_last_copy() {
     let (world, copies, _) = World::with_stores(3).await;
     copies[2].state.lock().copying = true;
