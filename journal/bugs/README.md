@@ -436,7 +436,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 
 ## Not reached
 
-Every script has been fixed, tried or weighed. These older issues have not. [The README](../../README.md#known-issues) describes those that users can meet.
+Every script has been fixed, tried or weighed. These older issues have not. [The known issues](../../docs/known-issues.md) describe those that users can meet.
 
 - **Harm and stalls:** K34, K35, K38, K39 and K51. K40 no longer freezes a node, and is still slow.
 - **Refetches and refusals:** K54 to K57, K59 to K62, K64, and most of K63 and K65. K58 is fixed, and K67.

@@ -2,13 +2,48 @@
 
 This page has the results of [Kestrel](../../tools/benchmarks/kestrel/README.md), the project's load test, on many machines. Kestrel's `fleet` profile has 1.5 million clients, and judges a run by pass-or-fail limits, which we call [gates](../../tools/benchmarks/kestrel/README.md#gates). These runs had the first limits.
 
+**[The last release](#at-4bf6f264) missed 2 s at this size.** The rest of this page is about earlier builds.
+
 **On the test machines' own network, the engine served those 1.5 million clients with no wrong answer, on 54 cores, but it passed only 10 of the 12 gates.**
 The median delivery took 30 ms, and the p99 was 220 ms. The largest run that passed all 12 gates with its clients across that network had 422,000 clients.
 
 Four later experiments did better, or added faults, but they needed help that no deployment has: [a relay of ours bundled the clients' packets](#what-was-real), to get more of them through that network.
 We have since removed that relay, so those experiments cannot be repeated from this repository. Each is marked **bundled** below.
 
-All of these runs are of earlier builds, which have [the old evaluator](../evaluator.md). [Sizing](../../docs/deployment.md#sizing) turns the figures into advice, and [the journal](../fleet.md) has every run.
+Those builds have [the old evaluator](../evaluator.md). [Sizing](../../docs/deployment.md#sizing) turns the figures into advice, and [the journal](../fleet.md) has every run.
+
+## At `4bf6f264`
+
+**The engine at `4bf6f264` did not deliver this load within 2 s.** An earlier one did for 99% of changes, with no edges, on 54 cores. The two were not run side by side, and these hosts may have been busier.
+
+Both runs were of the standard mix, with 1.5 million clients, the log producer and default flags. Each is one run, on 91 virtual machines with 314 cores:
+
+| machines | cores each | each ran |
+|--:|--:|---|
+| 1 | 8 | the coordinator and the producer |
+| 3 | 2 | NATS |
+| 6 | 5 | a store node |
+| 9 | 6 | a serve node |
+| 36 | 3 | four edges |
+| 36 | 3 | four of Kestrel's workers |
+
+| | three zones, three copies, no affinity | one zone, with affinity |
+|---|---|---|
+| p99 of each 5 s | 5 s at first, and **57 s** after 85 s, when it was stopped | **2.2 to 7.1 s** throughout 180 s |
+| engine cores; memory | 51–63; 62 GiB, rising to 90 | 55–65; 54 GiB, rising to 73 |
+| subscriptions on each serve node | about 185,000, so over four copies of each | about 115,000 |
+| the thread that drives a serve node | 72–94% busy, on eight of nine | 68–80% busy, on eight of nine |
+| its other workers | at most 30% busy | |
+| faults | none | the slowest serve machine was cut off at about 80 s |
+
+- **Serve nodes fell behind with two of their six cores in use.** In the first run, nodes that lost under 6% of their time to the host were late too.
+- Those eight nodes each sent edges 23 to 84 MB/s in the first run, in at most 13,000 packets a second. So packets were not their limit.
+- **The hosts were noisy.** Most machines lost 3 to 20% of their time, several about 35%, and one serve machine over 60%. In the second run that node said that it was overloaded for 80 s, and still had 50,000 subscriptions.
+- Cutting it off did not bring the p99 under 2 s. The cause of the rest was not found. The times are Kestrel's running figures, so they include any delay of the producer and the load machines.
+- The first run's clients took 5 minutes to gather, and the second's 4.
+- **Neither run was checked for exactness.** The first was stopped. In the second, the load machines were given up once Kestrel printed "checking", and it then hung, probably because it still needs its workers for the timings. Keep them until the report is out.
+
+Starting the machines and making both runs took 20 minutes, and 104 core-hours.
 
 ## On the network as it is
 

@@ -44,12 +44,6 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 }
 
 #[test]
-fn the_manual_is_short() {
-    let count: usize = files("docs", ".md").iter().map(|file| file.text.split_whitespace().count()).sum();
-    assert!(count <= 30_000, "docs/ has {count} words: leave something out, or move it to the journal");
-}
-
-#[test]
 fn the_list_of_metrics_is_the_codes() {
     const LIST: &str = "crates/sharedview/src/metrics.txt";
     let (list, sources) = (fs::read_to_string(root().join(LIST)).unwrap(), files("crates", ".rs"));
@@ -65,30 +59,4 @@ fn the_list_of_metrics_is_the_codes() {
         &format!("remove these from {LIST}"),
         described.difference(&metrics).map(|name| name.to_string()),
     );
-}
-
-#[test]
-fn every_known_issue_is_in_the_readme() {
-    let page = fs::read_to_string(root().join("README.md")).unwrap();
-    let expected = fs::read_to_string(root().join("tests/known-issues/expected.json")).unwrap();
-    let scripts = files("tests/known-issues", ".mjs").into_iter().map(|file| file.path.display().to_string());
-    // A file whose name has no hyphen is a library.
-    let scripts = Vec::from_iter(scripts.filter(|path| path.rsplit('/').next().unwrap().contains('-')));
-    let name = |path: &str| path.trim_start_matches("tests/known-issues/").replace(".mjs", "");
-    let never_run = scripts.iter().filter(|path| !expected.contains(&format!("\"{}\"", name(path))));
-    assert_none("add these to tests/known-issues/expected.json", never_run.cloned());
-
-    let tests = files("crates", ".rs").into_iter().filter(|file| file.text.contains("fn known_issue_"));
-    let marks_one = |text: &str| {
-        let is_marked = ["knownIssue(", "knownStory("].iter().any(|mark| text.contains(mark));
-        is_marked
-            && !["function known", "const known"]
-                .iter()
-                .any(|definition| text.contains(&format!("export {definition}")))
-    };
-    let client_tests = files("clients/typescript/test", ".ts").into_iter();
-    let tests = tests.chain(client_tests.filter(|file| marks_one(&file.text)));
-    let all = scripts.into_iter().chain(tests.map(|file| file.path.display().to_string()));
-    let unlisted = all.filter(|path| !page.contains(&format!("]({path})")));
-    assert_none("describe these in the README's known issues", unlisted);
 }

@@ -2,6 +2,7 @@
 
 mod code;
 mod documents;
+mod known_issues;
 mod planted;
 
 use std::fs;
