@@ -251,8 +251,8 @@ impl Client {
             state.transfer.bytes += bytes.len() as f64;
             splitter.feed(&bytes, |message| {
                 state.broken_rules.extend(state.ledger.receive(&message).err());
-                if let (true, true, Some(position)) = (streams, message.up_to_date, message.position) {
-                    state.offset = format!("{position}_0");
+                if let (true, Some(offset)) = (streams, message.resumes_from()) {
+                    state.offset = offset;
                     self.keep(state, &message);
                 }
                 last = message;

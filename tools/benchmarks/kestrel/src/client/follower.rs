@@ -342,9 +342,8 @@ impl Follower {
             progress.lag.record(self.arrived + self.shared.clock_offset - due);
         }
         drop(progress);
-        if let (true, true, Some(position)) = (streams, message.up_to_date, message.position) {
-            // An event stream carries no offset. The protocol says that this one is valid, and the real client uses it.
-            self.offset = format!("{position}_0");
+        if let (true, Some(offset)) = (streams, message.resumes_from()) {
+            self.offset = offset;
             self.keep(true);
         }
     }

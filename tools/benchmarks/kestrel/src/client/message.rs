@@ -12,18 +12,28 @@ thread_local! {
     static PARSED: RefCell<Memo<(Vec<Message>, usize)>> = const { RefCell::new(Memo::new()) };
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Message {
     pub operation: Option<Operation>,
     pub cells: Cells,
     /// `lsn` on a change, and `global_last_seen_lsn` on an up-to-date.
     pub position: Option<u64>,
     pub up_to_date: bool,
+    /// The `offset` on an up-to-date, which older engines do not send.
+    pub offset: Option<Box<str>>,
     pub must_refetch: bool,
     /// For an update, the time at which its write was due, which is the row's `updated_at`.
     pub due: Option<i64>,
     /// The message has a column that the table lacks, or a key that does not match its row.
     pub malformed: bool,
+}
+
+impl Message {
+    /// The offset from which to resume an event stream, if this is an up-to-date.
+    pub fn resumes_from(&self) -> Option<String> {
+        let position = self.position.filter(|_| self.up_to_date)?;
+        Some(self.offset.as_deref().map_or_else(|| format!("{position}_0"), String::from))
+    }
 }
 
 pub struct Splitter {
@@ -65,7 +75,7 @@ fn split_once_for_all<'a>(bytes: &'a [u8], schema: &str, take: impl FnMut(Messag
     };
     PARSED.with_borrow_mut(|memo| {
         let (messages, unfinished) = memo.get(bytes, parse);
-        messages.iter().copied().for_each(take);
+        messages.iter().cloned().for_each(take);
         &bytes[bytes.len() - unfinished..]
     })
 }
@@ -173,6 +183,7 @@ fn header(message: &mut Message, name: &[u8], text: &[u8]) {
         (b"operation", b"delete") => message.operation = Some(Operation::Delete),
         (b"control", b"up-to-date") => message.up_to_date = true,
         (b"control", b"must-refetch") => message.must_refetch = true,
+        (b"offset", _) => message.offset = Some(String::from_utf8_lossy(text).into()),
         (b"lsn" | b"global_last_seen_lsn", _) => {
             // On an event stream, white space follows the digits.
             message.position = text.split(|byte| b" \\".contains(byte)).next().and_then(parse_number)
@@ -184,6 +195,16 @@ fn header(message: &mut Message, name: &[u8], text: &[u8]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stream_resumes_from_the_offset_that_it_was_given() {
+        let wire = br#"{"headers":{"control":"up-to-date","global_last_seen_lsn":"13"}}
+            {"headers":{"control":"up-to-date","global_last_seen_lsn":"14","offset":"14_987"}}
+            {"headers":{"operation":"delete","lsn":"15"}}"#;
+        let mut offsets = Vec::new();
+        Splitter::default().feed(wire, |message| offsets.push(message.resumes_from()));
+        assert_eq!(offsets, [Some("13_0".into()), Some("14_987".into()), None]);
+    }
 
     #[test]
     fn messages_may_be_cut_anywhere() {
@@ -207,7 +228,7 @@ data: {"headers": {"control": "up-to-date", "global_last_seen_lsn": "13"}}"#;
                 for bytes in wire.repeat(9).chunks(WORTH_REMEMBERING + size) {
                     splitter.feed(bytes, |message| messages.push(message));
                 }
-                assert_eq!(messages, expected.repeat(9));
+                assert_eq!(messages, [&expected[..]; 9].concat());
             }
         }
     }
