@@ -6,11 +6,12 @@ use std::fmt::Display;
 use crate::{File, assert_none, files};
 
 /// Each of the engine's libraries, and all the others that it may depend on. The binary may use any.
-const LAYERS: [(&str, &[&str]); 15] = [
+const LAYERS: [(&str, &[&str]); 16] = [
     ("model", &[]),
     ("expr", &["model"]),
     ("query", &["model", "expr"]),
     ("engine", &["model", "expr", "query"]),
+    ("limits", &["model"]),
     ("collation", &["model"]),
     ("ports", &["model", "expr"]),
     ("sort", &[]),
