@@ -125,9 +125,10 @@ export interface Store {
   write(delta: Delta): Promise<void>
   /**
    * Loads, and writes what `next` makes of that, in one transaction. Without it, another client can get in between. It may
-   * be called while a write is under way, and must then run after that.
+   * be called while a write is under way, and must then run after that. With `isErasure`, the app has asked that nothing
+   * of its user's remain.
    */
-  replace?(next: (saved: Delta | undefined) => Delta): Promise<void>
+  replace?(next: (saved: Delta | undefined) => Delta, isErasure?: boolean): Promise<void>
 }
 
 /** Adds up consecutive deltas, in time that is in proportion to the one that is added. */

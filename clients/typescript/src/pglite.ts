@@ -7,6 +7,7 @@ import type { PGliteInterface } from "@electric-sql/pglite"
 import { compareRows } from "./comparison.js"
 import type { Delta, RowChange, Store, Table } from "./delta.js"
 import { Mirror, quote } from "./pglite/mirror.js"
+import { OwnValues } from "./pglite/own-values.js"
 import { pgliteRecords } from "./pglite/records.js"
 import { SavedState } from "./pglite/saved-state.js"
 import { Succession } from "./pglite/succession.js"
@@ -39,23 +40,31 @@ export function pgliteStore(
   const shutOut = () => new Error(`another client has written to the store in the schema ${schema}`)
 
   /** Applies the changes to the app's tables, and fills any that the app has created anew or altered. */
-  async function mirror(transaction: Statements, saved: SavedState, changes: Iterable<RowChange>): Promise<void> {
-    const tables = new Mirror(transaction, localName)
+  async function mirror(
+    transaction: Statements,
+    saved: SavedState,
+    own: OwnValues,
+    changes: Iterable<RowChange>,
+  ): Promise<void> {
+    const tables = new Mirror(transaction, localName, own)
     const everything = async () => (await saved.read())?.rows.values() ?? []
     await saved.setLayouts(await tables.apply(changes, await saved.layouts(), everything))
   }
 
-  async function write(deltaFor: (saved: SavedState) => Promise<Delta>): Promise<void> {
+  async function write(deltaFor: (saved: SavedState) => Promise<Delta>, isErasure?: boolean): Promise<void> {
     if (isVacuumDue) await database.exec("VACUUM (ANALYZE)")
     isVacuumDue = await transact(async (transaction) => {
       const saved = new SavedState(transaction, schema)
       const delta = await deltaFor(saved)
+      const head = await saved.head()
       if (!(await saved.add(delta, succession.began))) {
         // That property has the client replace the whole state.
-        const mayHaveWritten = succession.claims(await saved.head(), delta.resume)
+        const mayHaveWritten = succession.claims(head, delta.resume)
         throw Object.assign(shutOut(), { mayHaveWritten })
       }
-      await mirror(transaction, saved, delta.rows.values())
+      const own = new OwnValues(transaction, schema, head.resume, delta.resume)
+      await mirror(transaction, saved, own, delta.rows.values())
+      if (isErasure) await own.erase()
       return saved.isVacuumDue(CHANGES_PER_VACUUM)
     })
     succession.wrote()
@@ -64,9 +73,11 @@ export function pgliteStore(
   async function load(transaction: Statements): Promise<Delta | undefined> {
     const saved = new SavedState(transaction, schema)
     await saved.create()
+    const { resume } = await saved.head()
+    const own = new OwnValues(transaction, schema, resume, resume)
     await transaction.exec("SAVEPOINT filling")
     // Rows from before a migration may not fit the altered table. Each write tries again, and says what is wrong.
-    await mirror(transaction, saved, []).catch(() => transaction.exec("ROLLBACK TO filling"))
+    await mirror(transaction, saved, own, []).catch(() => transaction.exec("ROLLBACK TO filling"))
     return saved.read()
   }
 
@@ -82,13 +93,13 @@ export function pgliteStore(
     },
 
     write: (delta) => write(async () => delta),
-    replace: (next) =>
+    replace: (next, isErasure) =>
       write(async (saved) => {
         await saved.create()
         const former = await saved.read()
         const delta = next(former)
         if (!succession.allows(former?.resume, delta.resume)) throw shutOut()
         return delta
-      }),
+      }, isErasure),
   }
 }

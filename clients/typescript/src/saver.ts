@@ -65,7 +65,7 @@ export class Saver {
     const flushed = this.flush().catch(() => {})
     // An erasure that waited could land on the rows of the next client.
     if (!this.#store.replace) await flushed
-    await Promise.all([erase && this.#replace(() => EMPTY), flushed])
+    await Promise.all([erase && this.#replace(() => EMPTY, true), flushed])
   }
 
   #write(): Promise<void> | undefined {
@@ -129,10 +129,10 @@ export class Saver {
     this.#isUnknown = false
   }
 
-  async #replace(wholeFor: (saved: Delta) => Delta) {
+  async #replace(wholeFor: (saved: Delta) => Delta, isErasure?: boolean) {
     const next = (saved = EMPTY) =>
       new DeltaSum(erasureOf(saved)).add({ ...wholeFor(saved), after: saved.seq, seq: saved.seq + 1 })
-    await (this.#store.replace?.(next) ?? this.#store.write(next(await this.#store.load())))
+    await (this.#store.replace?.(next, isErasure) ?? this.#store.write(next(await this.#store.load())))
   }
 }
 

@@ -207,6 +207,79 @@ test("the app's own columns keep their values, and one that no query returns any
   assert.equal(await rows("a"), "(7,c,,t,C) (8,d,e,f,D)")
 })
 
+const NOTED = "CREATE TABLE a (id int PRIMARY KEY, title text, note text, is_open bool DEFAULT true)"
+const titled = (title: string) => ({ a: ["1", "2", "3"].map((id) => ({ id, title })) })
+
+async function withNotes() {
+  const opened = await open(NOTED)
+  await opened.show(titled("x"))
+  await db.exec("UPDATE a SET note = 'mine' WHERE id = 1; UPDATE a SET is_open = NULL WHERE id = 2")
+  return opened
+}
+
+const countAside = async () => (await db.query("TABLE sharedview.own")).rows.length
+
+test("the app's own values return with their row, and only those that it has written take up room", async () => {
+  const { show } = await withNotes()
+  await show({})
+  assert.deepEqual([await rows("a"), await countAside()], ["", 2])
+  await show(titled("y"))
+  assert.deepEqual([await rows("a"), await countAside()], ["(1,y,mine,t) (2,y,,) (3,y,,t)", 0])
+  await db.exec("UPDATE a SET note = NULL")
+  await show({})
+  await show({ a: [{ id: "1" }] })
+  assert.equal(await rows("a"), "(1,,,t)")
+})
+
+for (const [sql, expected] of [
+  ["ALTER TABLE a RENAME note TO remark", "(1,y,mine,t) (2,y,,)"],
+  ["ALTER TABLE a DROP note, ADD note text", "(1,y,t,) (2,y,,)"],
+  ["ALTER TABLE a ALTER note TYPE int USING 0, ALTER is_open SET NOT NULL", "(1,y,,t) (2,y,,t)"],
+  ["DROP TABLE a; CREATE TABLE a (note text, id int, title text)", "(mine,1,y) (,2,y)"],
+]) {
+  test(`the own values of absent rows follow a migration: ${sql}`, async () => {
+    const { show } = await withNotes()
+    await show({})
+    await db.exec(sql!)
+    await show({ a: titled("y").a.slice(0, 2) })
+    assert.equal(await rows("a"), expected)
+  })
+}
+
+test("own values outlast rows that leave just after a migration", async () => {
+  const { show } = await withNotes()
+  await db.exec("ALTER TABLE a ADD more int")
+  await show({})
+  await show(titled("y"))
+  assert.equal(await rows("a"), "(1,y,mine,t,) (2,y,,,) (3,y,,t,)")
+})
+
+test("own values return only to their user, and go only when the app erases", async () => {
+  const { store, history } = await open(NOTED)
+  async function showTo(user: string, title?: string) {
+    await store.write({ ...history.to(title ? { a: [{ id: "1", title }] } : {}), resume: { version: 1, user } })
+    return rows("a")
+  }
+  await showTo("ada", "x")
+  await db.exec("UPDATE a SET note = 'hers'")
+  assert.equal(await showTo("ben", "y"), "(1,y,,t)")
+  await db.exec("UPDATE a SET note = 'his'")
+  await showTo("")
+  assert.equal(await showTo("ada", "z"), "(1,z,hers,t)")
+  // A client that could not load the store replaces its state with an empty one.
+  const unread = { ...store, load: () => Promise.reject(new Error("busy")) }
+  const saver = new Saver(
+    unread,
+    () => new History().to({}),
+    () => {},
+  )
+  await saver.load()
+  await saver.flush()
+  assert.deepEqual([await rows("a"), await countAside()], ["", 2])
+  await saver.close(true)
+  assert.equal(await countAside(), 0)
+})
+
 test("a table that the app alters, recreates, truncates or adds is filled again", async () => {
   let name: string | null = "a"
   const { show, store } = await open("CREATE TABLE a (id int PRIMARY KEY)", { table: () => name })
@@ -323,7 +396,7 @@ for (const [name, sql] of Object.entries(MIGRATIONS)) {
 test("the state of format 1 opens whole", async () => {
   const { store } = await open("CREATE TABLE b (id int PRIMARY KEY, owner text)")
   const recorded = JSON.parse(readFileSync(new URL("recorded/pglite-1.json", import.meta.url), "utf8"))
-  await db.exec("DELETE FROM sharedview.state")
+  await db.exec("DELETE FROM sharedview.state; DROP TABLE sharedview.own")
   for (const table of ["state", "items"]) {
     const sql = `INSERT INTO sharedview.${table} SELECT * FROM json_populate_recordset(NULL::sharedview.${table}, $1)`
     await db.query(sql, [recorded[table]])

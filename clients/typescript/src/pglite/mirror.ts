@@ -3,6 +3,7 @@
 import { NO_NAME } from "../aggregates.js"
 import type { RowChange, Table, TextRow } from "../delta.js"
 import { columnBatches } from "./batches.js"
+import type { OwnValues } from "./own-values.js"
 import type { Statements } from "./transactions.js"
 
 /**
@@ -16,15 +17,23 @@ interface LocalTable {
   readonly layout: string
   /** The type of each column that can be written. It has no length, since a cast would cut a value to that silently. */
   readonly types: ReadonlyMap<string, string>
+  /** The SQL for what an insert gives a column that it leaves out, if that is always the same. */
+  readonly defaults: ReadonlyMap<string, string | null>
 }
+
+/** What a row had in the columns that its change lacks. `isBlank` if a new row would get the same. */
+type Removed = { cells: TextRow; isBlank: (name: string) => boolean }
 
 export const quote = (name: string): string => `"${name.replaceAll('"', '""')}"`
 
 const DESCRIBE = `
   SELECT name, concat_ws(' ', c.oid, relfilenode, array_agg((attnum, attname, atttypid, atttypmod) ORDER BY attnum)) AS layout,
-    json_agg(ARRAY[attname::text, format_type(atttypid, -1)]) AS types
+    json_agg(ARRAY[attname::text, format_type(atttypid, -1)]) AS types,
+    json_agg(ARRAY[attname::text, CASE WHEN starts_with(adbin::text, '{CONST') THEN pg_get_expr(adbin, adrelid)
+      WHEN adbin IS NULL AND attidentity = '' AND typdefault IS NULL THEN 'NULL' END]) AS defaults
   FROM unnest($1::text[]) name JOIN pg_class c ON c.oid = to_regclass(name)
     JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+    JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
   GROUP BY name, c.oid, relfilenode`
 
 // As in Postgres's own replication, foreign keys are not checked and do not cascade, and triggers do not fire. A query
@@ -42,6 +51,7 @@ export class Mirror {
   constructor(
     private readonly transaction: Statements,
     private readonly localName: (table: Table) => string | null,
+    private readonly own: OwnValues,
   ) {}
 
   /** Returns the new layouts. A table whose layout is not the `known` one is written again from `everything`. */
@@ -72,6 +82,10 @@ export class Mirror {
       if (isAltered) whole ??= byTable(await everything())
       const all = whole?.get(id) ?? []
       if (isAltered && (await this.#hasOnlySyncedRows(local, known[id]!.layout, some, all))) {
+        // The keys of the rows that leave may no longer fit the table.
+        await this.transaction.exec("SAVEPOINT leaving")
+        const leaving = some.filter(({ after }) => !after)
+        await this.#replace(local, leaving).catch(() => this.transaction.exec("ROLLBACK TO leaving"))
         const changes = groupBy(
           some.filter(({ after }) => after),
           primaryKeyOf,
@@ -86,7 +100,11 @@ export class Mirror {
       if (id in known) await this.#removeNamesakes(local, known[id]!.table, some)
       await this.#replace(local, some)
       if (!isAltered) continue
-      await this.#replace(local, all)
+      const written = new Set(some.map(identityOf))
+      await this.#replace(
+        local,
+        all.filter((row) => !written.has(identityOf(row))),
+      )
       // A table that has been renamed in Postgres has no rows, and its local table may have another use by now.
       if (all.length > 0) await this.#refuseOtherRows(local, all.length)
     }
@@ -94,9 +112,9 @@ export class Mirror {
   }
 
   async #describe(names: string[]): Promise<Map<string, LocalTable>> {
-    type Described = { name: string; layout: string; types: [string, string][] }
+    type Described = { name: string; layout: string; types: [string, string][]; defaults: [string, string | null][] }
     const { rows } = await this.transaction.query<Described>(DESCRIBE, [[...new Set(names)]])
-    return new Map(rows.map((table) => [table.name, { ...table, types: new Map(table.types) }]))
+    return new Map(rows.map((it) => [it.name, { ...it, types: new Map(it.types), defaults: new Map(it.defaults) }]))
   }
 
   /** Whether the table is empty, or is the one that the store has filled, with as many rows as it had before `some`. */
@@ -118,12 +136,7 @@ export class Mirror {
   async #replace(table: LocalTable, changes: RowChange[], isWhole = false): Promise<void> {
     const rows: TextRow[] = []
     for (const alike of groupBy(changes, (change) => JSON.stringify(change.table.primaryKey)).values()) {
-      const removed = await this.#remove(table, alike)
-      alike.forEach(({ before = {}, after }, index) => {
-        // Columns that no query has had are the app's own, and keep their values.
-        const own = Object.entries(removed.get(index) ?? {}).filter(([name]) => !Object.hasOwn(before, name))
-        if (after) rows.push({ ...Object.fromEntries(own), ...after })
-      })
+      for (const row of await this.#withOwnValues(table, alike)) rows.push(row)
     }
     if (isWhole) await this.transaction.exec(`DELETE FROM ${table.name}`)
     const columnsOf = (row: TextRow) => [...table.types.keys()].filter((name) => Object.hasOwn(row, name))
@@ -137,6 +150,24 @@ export class Mirror {
     }
   }
 
+  /** Deletes the changed rows, and returns those to insert. Columns that no query has had are the app's own. */
+  async #withOwnValues(table: LocalTable, changes: RowChange[]): Promise<TextRow[]> {
+    const removed = await this.#remove(table, changes)
+    const [staying, leaving] = [new Map<RowChange, TextRow>(), new Map<string, TextRow>()]
+    for (const [index, { cells, isBlank }] of removed) {
+      const change = changes[index]!
+      const own = Object.entries(cells).filter(([name]) => !Object.hasOwn(change.before ?? change.after!, name))
+      if (change.after && !this.own.areAnothers) staying.set(change, Object.fromEntries(own))
+      else if (own.some(([name]) => !isBlank(name))) leaving.set(identityOf(change), Object.fromEntries(own))
+    }
+    await this.own.putAside(table.name, leaving)
+    const arriving = changes.filter((change) => change.after && !staying.has(change))
+    const returned = await this.own.takeBack(table.name, arriving.map(identityOf))
+    return changes
+      .filter(({ after }) => after)
+      .map((change) => ({ ...(staying.get(change) ?? returned.get(identityOf(change))), ...change.after }))
+  }
+
   /** Under a new primary key, a row can have the `RowKey` that another had. That other is found by the `former` key. */
   async #removeNamesakes(local: LocalTable, former: Table, changes: RowChange[]): Promise<void> {
     const replaced = changes
@@ -146,23 +177,29 @@ export class Mirror {
   }
 
   /** The changes have one primary key. Returns the values that they would not restore, by the index of the change. */
-  async #remove(table: LocalTable, changes: RowChange[]): Promise<Map<number, TextRow>> {
+  async #remove(table: LocalTable, changes: RowChange[]): Promise<Map<number, Removed>> {
     const { primaryKey } = changes[0]!.table
     const lacking = primaryKey.find((name) => !table.types.has(name))
     if (lacking) throw new Error(`PGlite's table ${table.name} needs the column ${quote(lacking)}, of the primary key`)
     const others = [...table.types.keys()].filter((name) =>
-      changes.some(({ after }) => after && !Object.hasOwn(after, name)),
+      changes.some(({ before, after }) => !Object.hasOwn((after ?? before)!, name)),
     )
+    const blanks = others.map((name) => {
+      const usual = table.defaults.get(name)
+      return usual ? `t.${quote(name)}::text IS NOT DISTINCT FROM (${usual})::text` : "false"
+    })
     const { source, values } = unnest(table, primaryKey)
     const sql = `DELETE FROM ${table.name} t USING ${source} WHERE (${primaryKey.map((name) => `t.${quote(name)}`)}) = (${values})
-      RETURNING given.place::int, to_json(ARRAY[${others.map((name) => `t.${quote(name)}::text`)}]::text[]) AS texts`
+      RETURNING given.place::int, to_json(ARRAY[${others.map((name) => `t.${quote(name)}::text`)}]::text[]) AS texts,
+        to_json(ARRAY[${blanks}]::bool[]) AS blanks`
     const keys = changes.map(({ before, after }) => primaryKey.map((name) => (after ?? before)![name]))
-    const removed = new Map<number, TextRow>()
+    const removed = new Map<number, Removed>()
     let first = 0
     for (const batch of columnBatches(keys)) {
-      const { rows } = await this.transaction.query<{ place: number; texts: (string | null)[] }>(sql, batch)
-      for (const { place, texts } of rows) {
-        removed.set(first + place - 1, Object.fromEntries(others.map((name, index) => [name, texts[index] ?? null])))
+      type Returned = { place: number; texts: (string | null)[]; blanks: boolean[] }
+      for (const { place, texts, blanks } of (await this.transaction.query<Returned>(sql, batch)).rows) {
+        const cells = Object.fromEntries(others.map((name, index) => [name, texts[index] ?? null]))
+        removed.set(first + place - 1, { cells, isBlank: (name) => blanks[others.indexOf(name)]! })
       }
       first += batch[0]!.length
     }
@@ -183,6 +220,10 @@ export class Mirror {
 const oidIn = (layout: string | null) => layout?.split(" ")[0]
 
 const primaryKeyOf = ({ table, after }: RowChange) => JSON.stringify(table.primaryKey.map((name) => after![name]))
+
+/** Names a row among those of all tables, whichever local table it is in. */
+const identityOf = ({ table, before, after }: RowChange) =>
+  JSON.stringify([table.schema, table.name, ...table.primaryKey.map((name) => [name, (after ?? before)![name]])])
 
 /** The SQL that reads a parameter for each of these columns as rows, and that gives their values the columns' types. */
 function unnest(table: LocalTable, columns: readonly string[]): { source: string; values: string } {

@@ -3,6 +3,7 @@
 import type { Delta, QueryKey, RowChange, RowKey, SavedQuery } from "../delta.js"
 import { columnBatches } from "./batches.js"
 import type { Layouts } from "./mirror.js"
+import { createOwnValues } from "./own-values.js"
 import type { Head } from "./succession.js"
 import type { Statements } from "./transactions.js"
 
@@ -32,6 +33,7 @@ export class SavedState {
     await this.transaction.exec(`
       CREATE SCHEMA IF NOT EXISTS ${this.schema};
       CREATE TABLE IF NOT EXISTS ${this.#items} (id bytea PRIMARY KEY, path text NOT NULL, value text NOT NULL);
+      ${createOwnValues(this.schema)};
       CREATE TABLE IF NOT EXISTS ${this.#writer} AS SELECT 0::float8 AS seq, 0::float8 AS began;
       CREATE TABLE IF NOT EXISTS ${this.#state} AS
         SELECT ${FORMAT} AS format, 0::float8 AS seq, '{}' AS resume, '{}' AS layouts, 0::float8 AS unvacuumed`)

@@ -9,7 +9,6 @@ import { renderToString } from "react-dom/server"
 import type { Client, ClientOptions, Row } from "../../src/index.js"
 import { pgliteStore } from "../../src/pglite.js"
 import { ClientProvider, useQuery } from "../../src/react.js"
-import { knownIssue } from "../helpers.js"
 import { Link, mount, tanstacks } from "./adapter-support.js"
 import { setting, source, token, until } from "./support.js"
 
@@ -311,27 +310,39 @@ test("PGlite holds every common type as Postgres does", async (t) => {
   await assert.rejects(later.saved(), /format 2/)
 })
 
-async function ownColumnOutlastsSession(t: TestContext, user?: () => string) {
-  const db = await PGlite.create()
-  t.after(() => db.close())
-  await db.exec("CREATE TABLE boards (id int PRIMARY KEY, owner int, title text, note text)")
-  async function visit(sid: string, sql: string) {
-    const client = new Link().connect({ user, token: token("1", 3600, { sid }), store: pgliteStore(db) })
-    const boards = client.query("boards")
-    await until("it is live", () => boards.status === "live")
-    await client.saved()
-    await client.close()
-    return (await db.query(sql)).rows
-  }
-  const written = await visit("first", "UPDATE boards SET note = 'mine' RETURNING note")
-  assert(written.length > 0)
-  assert.deepEqual(await visit("first", "SELECT note FROM boards"), written)
-  assert.deepEqual(await visit("second", "SELECT note FROM boards"), written, "its own column is lost")
+for (const user of [undefined, () => "1"]) {
+  test(`the app's own columns in PGlite outlast their rows' absence, ${user ? "with" : "without"} \`user\``, async (t) => {
+    const db = await PGlite.create()
+    t.after(() => db.close())
+    await db.exec("CREATE TABLE boards (id int PRIMARY KEY, owner int, title text, note text)")
+    const connect = (sid: string, seconds = 3600) =>
+      new Link().connect({ user, token: token("1", seconds, { sid }), store: pgliteStore(db) })
+    async function visit(sid: string, sql = "SELECT note FROM boards", closesQuery = false) {
+      const client = connect(sid)
+      const boards = client.query("boards")
+      await until("it is live", () => boards.status === "live")
+      await client.saved()
+      const { rows } = await db.query(sql)
+      if (closesQuery) boards.close()
+      await client.close()
+      return rows
+    }
+    const isEmpty = async () => (await db.query("TABLE boards")).rows.length === 0
+    const written = await visit("first", "UPDATE boards SET note = 'mine' RETURNING note")
+    assert(written.length > 0)
+    assert.deepEqual(await visit("second", undefined, true), written, "it is lost in a new session")
+    assert(await isEmpty())
+    assert.deepEqual(await visit("second"), written, "it is lost when its query closes")
+
+    const expired = connect("second", -3600)
+    expired.query("boards")
+    await until("the rows are withdrawn", isEmpty).finally(() => expired.close())
+    assert.deepEqual(await visit("second"), written, "it is lost when a token expires")
+
+    await connect("second").close({ erase: true })
+    assert.deepEqual(
+      await visit("second"),
+      written.map(() => ({ note: null })),
+    )
+  })
 }
-
-test("with `user`, the app's own columns in PGlite outlast a new session", (t) =>
-  ownColumnOutlastsSession(t, () => "1"))
-
-knownIssue("without `user`, the app's own columns in PGlite outlast a new session", /own column/, (t) =>
-  ownColumnOutlastsSession(t),
-)
