@@ -17,7 +17,7 @@ export interface Pool {
   >
 }
 
-/** Does one write, in a transaction that it cannot end: its own become savepoints, and one that asks for another isolation level has it run again. The connection works until it returns. `args` is whatever the client has sent. */
+/** Does one write, in a transaction that it cannot end: its own become savepoints, and one that asks for another isolation level has it run again. The connection works until it returns, or until its own outermost `COMMIT`. `args` is whatever the client has sent. */
 // biome-ignore lint/suspicious/noExplicitAny: each handler declares the type of its own arguments.
 export type Handler = (database: Connection, args: any, user: string) => unknown
 

@@ -2,7 +2,6 @@
 
 import type { Connection } from "../server.js"
 import { Refusal } from "./api.js"
-import { Locals } from "./locals.js"
 import { type Isolation, Nesting, UNDO } from "./nesting.js"
 
 declare const process: { nextTick(callback: () => void): void }
@@ -93,26 +92,16 @@ export async function runHandler(
   let isAnswering = false
   let beats = 0
   const nesting = new Nesting(isolation)
-  const locals = new Locals()
 
   /** node-postgres also takes an object with a `text`, which is what query builders pass. */
   function send(sql: Statement, rest: unknown[]) {
     const given = typeof sql === "string" ? sql : sql?.text
-    const wasOpen = nesting.isOpen
     let text: string | undefined
     try {
       text = given && nesting.rewrite(given, given === BEAT || (isAnswering && running.size === 0))
     } catch (error) {
       fatal = error
       return Promise.reject(error)
-    }
-    if (given && given !== BEAT) {
-      const values = (rest[0] as unknown[] | undefined) ?? Object(sql).values ?? []
-      // Settings are put back only if a statement follows, since a deferred trigger should have them at the write's `COMMIT`.
-      const upkeep =
-        (wasOpen ? "" : locals.restoring()) + (wasOpen || text !== given ? locals.saving(given, values) : "")
-      // If this fails, the transaction has failed, which the handler's statement finds.
-      if (upkeep) database.query(upkeep).catch(() => {})
     }
     const confined = text === given ? sql : typeof sql === "string" ? text : { ...sql, text }
     const result = database.query(confined as string, ...(rest as []))

@@ -11,6 +11,9 @@ const TOKEN = RegExp(
 const CONTROL = /^(begin|start|commit|end|rollback|abort|prepare|set)$/i
 const LEVELS = ["read uncommitted", "read committed", "repeatable read", "serializable"]
 const MODE = RegExp(`isolation level (${LEVELS.join("|")})|(?:not )?deferrable`, "g")
+const AFTER_COMMIT =
+  "a handler must send nothing after its own COMMIT, since the write's transaction and its local settings go on. " +
+  "Put all of the handler in one transaction, or remove its BEGIN and COMMIT"
 
 /** What a `ROLLBACK` becomes. */
 export const UNDO = `ROLLBACK TO ${SAVEPOINT}; RELEASE ${SAVEPOINT}`
@@ -37,6 +40,8 @@ export class Nesting {
   isInDoubt = false
   #open = 0
   #isShared = false
+  /** A savepoint's release neither ends local settings nor runs deferred triggers, so the write's `COMMIT` must come next. */
+  #hasCommitted = false
 
   constructor(private readonly isolation: Isolation) {}
 
@@ -51,8 +56,11 @@ export class Nesting {
   rewrite(sql: string, follows: boolean): string {
     let [result, at] = ["", 0]
     const mayBeForeign = this.isOpen && !follows
-    for (const { words, start, end } of controlsIn(sql)) {
-      const text = this.#replacementOf(words.join(" ").toLowerCase())
+    for (const { words, start, end } of statementsIn(sql)) {
+      const isLate = this.#hasCommitted
+      const text = CONTROL.test(words[0]!) ? this.#replacementOf(words.join(" ").toLowerCase()) : undefined
+      // A `catch` rolls back whether or not the `COMMIT` was reached. If it was, that fails the write.
+      if (isLate && text !== UNDO) throw new Error(AFTER_COMMIT)
       if (text) [result, at] = [result + sql.slice(at, start) + text, end]
     }
     this.#isShared ||= mayBeForeign && !result.trimStart().startsWith(UNDO)
@@ -96,13 +104,14 @@ export class Nesting {
 
   #end(isUndone: boolean): string {
     this.isInDoubt ||= isUndone && this.#isShared
+    this.#hasCommitted = !isUndone && this.#open === 1
     this.#open = Math.max(0, this.#open - 1)
     return isUndone ? UNDO : `RELEASE ${SAVEPOINT}`
   }
 }
 
 /** The tokens of some SQL, without its comments. A string is one token, however it is quoted. */
-export function* tokensIn(sql: string): Generator<{ token: string; start: number; end: number }> {
+function* tokensIn(sql: string): Generator<{ token: string; start: number; end: number }> {
   const tokens = new RegExp(TOKEN)
   for (let match = tokens.exec(sql); match; match = tokens.exec(sql)) {
     const [token] = match
@@ -113,18 +122,17 @@ export function* tokensIn(sql: string): Generator<{ token: string; start: number
   }
 }
 
-/** The statements that may begin, set up or end a transaction. */
-function* controlsIn(sql: string): Generator<{ words: string[]; start: number; end: number }> {
-  let [words, start, end, isFirst] = [[] as string[], 0, 0, true]
+/** A statement that cannot begin, set up or end a transaction has only its first word. */
+function* statementsIn(sql: string): Generator<{ words: string[]; start: number; end: number }> {
+  let [words, start, end] = [[] as string[], 0, 0]
   for (const { token, ...place } of tokensIn(sql)) {
     if (token === ";") {
       if (words.length > 0) yield { words, start, end }
       words = []
-    } else if (words.length > 0 || (isFirst && CONTROL.test(token))) {
+    } else if (words.length === 0 || CONTROL.test(words[0]!)) {
       if (words.push(token) === 1) start = place.start
       end = place.end
     }
-    isFirst = token === ";"
   }
   if (words.length > 0) yield { words, start, end }
 }

@@ -557,7 +557,10 @@ test("a handler's own transaction is a part of the write's, which it cannot end"
       for (const text of texts) await database.query({ text } as never, [])
       if (error) throw error
     })
-  assert.deepEqual(await run(["begin", insert(1), "commit", insert(2)], new Refusal("no")), ["no", []])
+  assert.deepEqual(await run(["begin", insert(1), "begin", "commit", insert(2), "commit"], new Refusal("no")), [
+    "no",
+    [],
+  ])
   assert.deepEqual(await run([`BEGIN; ${insert(1)}; /* done */ END WORK;`], new Refusal("no")), ["no", []])
   assert.deepEqual(await run([insert(1), "START TRANSACTION", insert(2), "rollback", insert(3)]), [null, [1, 3]])
   assert.deepEqual(await run(["begin", "savepoint a", insert(1), "rollback to savepoint a", "commit"]), [null, []])
@@ -589,7 +592,7 @@ test("a handler's ROLLBACK neither undoes another of its transactions in silence
   ]) {
     await assert.rejects(outcomeOf(together(ids)), /one at a time/)
   }
-  const inTurn = (database: Connection) => together([1, 2])(database).then(() => together([-1])(database))
+  const inTurn = (database: Connection) => together([-1])(database).then(() => together([1, 2])(database))
   assert.deepEqual(await outcomeOf(inTurn), [null, [1, 2]])
   assert.deepEqual(await outcomeOf((it) => Promise.all([1, -1].map((id) => transaction(it, id)))), ["no", []])
   assert.deepEqual(await outcomeOf((database) => transaction(database, -1, false)), ["no", []])
@@ -663,11 +666,12 @@ test("a write runs at the isolation level that its handler asks for, or at the s
         try {
           await database.query(begin)
           found = (await database.query("SHOW transaction_isolation")).rows[0]!.transaction_isolation
-          await database.query(`INSERT INTO effects VALUES (${id}); COMMIT`)
+          await database.query(`INSERT INTO effects VALUES (${id})`)
         } catch {
           await database.query("ROLLBACK").catch(() => {})
         }
       }
+      for (const _ of begins) await database.query("COMMIT").catch(() => {})
     })
     assert.deepEqual([found, outcome], [level, [null, [...begins.keys()]]])
   }
@@ -685,7 +689,7 @@ test("a handler's transaction that names no level keeps the default, although an
   ] as const) {
     let found: unknown
     const it: Handler = async (database) => {
-      for (const begin of begins) await database.query(`${begin}; COMMIT`)
+      for (const begin of begins) await database.query(`${begin}; ROLLBACK`)
       found = (await database.query("SHOW transaction_isolation")).rows[0]!.transaction_isolation
     }
     await applyWrite(pool, "dev", { writer: crypto.randomUUID(), number: 1, after: 0, name: "it" }, { it })
@@ -696,84 +700,68 @@ test("a handler's transaction that names no level keeps the default, although an
 test("a handler that runs again for an isolation level gets its arguments as they were sent", async () => {
   const handler: Handler = async (database, { ids }) => {
     const id = ids.shift()
-    await database.query(`BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO effects VALUES (${id}); COMMIT`)
+    await database.query(`BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO effects VALUES (${id})`)
     await database.query(`BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO effects VALUES (${ids.shift()}); COMMIT`)
+    await database.query("COMMIT")
   }
   assert.deepEqual(await outcomeOf(handler, { ids: [1, 2, 3, 4, 5] }), [null, [1, 2]])
 })
 
-test("a local setting ends with the handler's own transaction, and any other outlasts that", async () => {
-  await source.query("CREATE ROLE visitor")
-  const LOOK = `SELECT current_user, current_setting('search_path') AS path, current_setting('timezone') AS zone,
-    coalesce(current_setting('app.person', true), '') AS person, current_setting('app.kept', true) AS kept`
-  const changes: [string, unknown[]?][] = [
-    ["SET LOCAL ROLE visitor"],
-    ["set local time zone 'Asia/Tokyo'; SET LOCAL search_path TO nowhere; SET LOCAL app.person = 'ben'"],
-    ["SELECT set_config('app.person', $1, TRUE), set_config('role', 'visitor', true)", ["ben"]],
-    ["SELECT set_config($1, $2, $3)", ["app.person", "ben", true]],
-    ["SELECT set_config('app.person', coalesce($1, $2), true)", ["ben", "cy"]],
-    ["SELECT set_config($1::text, 'ben', $2::boolean)", ["app.person", true]],
-    [`SET /* for now */ LOCAL "app.person" = 'ben'`],
-    ["DO $$ BEGIN SET LOCAL app . person = 'ben'; PERFORM set_config('role', 'visitor', 't'); END $$"],
-    ["SAVEPOINT own; SET LOCAL ROLE visitor; ROLLBACK TO own; SELECT 'set local nothing'"],
-  ]
-  const outcome = await outcomeOf(async (database) => {
-    const look = async () => (await database.query(LOOK)).rows[0]
-    await database.query("SET LOCAL app.kept = ''; SET LOCAL app.person = 'ada'")
-    for (const [index, change] of changes.entries()) {
-      for (const end of ["COMMIT", "ROLLBACK"]) {
-        const before = await look()
-        await database.query("BEGIN")
-        await database.query(...change)
-        await database.query(...change)
-        await database.query("SELECT set_config('app.kept', $1, false)", [index])
-        await database.query(end)
-        assert.deepEqual(await look(), { ...before, kept: `${index}` })
-      }
+test("no statement follows a handler's own COMMIT, since it would have that transaction's local settings", async () => {
+  await source.query("CREATE FUNCTION act_as(name text) RETURNS text RETURN set_config('app.actor', name, true)")
+  const [begin, insert] = ["BEGIN; SELECT act_as('ben')", "INSERT INTO effects VALUES (1)"]
+  for (const texts of [
+    [begin, "COMMIT", insert],
+    [begin, `END; /* late */ ${insert}`],
+    [begin, "COMMIT AND CHAIN", insert, "COMMIT"],
+    [begin, insert, "COMMIT", "BEGIN", "COMMIT"],
+    [begin, insert, "BEGIN", "COMMIT", "COMMIT", "(SELECT)"],
+  ]) {
+    const handler: Handler = async (database) => {
+      for (const text of texts) await database.query(text).catch(() => {})
     }
-    // A failed transaction takes no statement, and its rollback must still work.
-    await database.query("BEGIN; SELECT 1 / 0").catch(() => database.query("SET LOCAL ROLE visitor").catch(() => {}))
-    await database.query("ROLLBACK")
-    await database.query("INSERT INTO effects VALUES (1)")
+    await assert.rejects(outcomeOf(handler), /nothing after its own COMMIT/)
+    assert.equal((await source.query("TABLE effects")).rowCount, 0)
+  }
+  const outcome = await outcomeOf(async (database) => {
+    await database.query(`${begin}; ROLLBACK`)
+    assert.equal((await database.query("SELECT current_setting('app.actor') AS actor")).rows[0]!.actor, "")
+    await database.query(`${begin}; ${insert}; COMMIT; -- done`)
+    await database.query(";")
   })
   assert.deepEqual(outcome, [null, [1]])
 })
 
-test("a statement's strings, comments and inner calls are not taken for local settings", async () => {
-  await source.query("CREATE ROLE typist")
-  const outcome = await outcomeOf(async (database) => {
-    await database.query("BEGIN; SET LOCAL ROLE typist")
-    // That role may not read this setting.
-    await database.query(
-      "SELECT 'set local data_directory', $a$set local data_directory$a$ -- set local data_directory",
-    )
-    await database.query("SELECT set_config('app.claims', json_build_object('admin', true)::text, false)")
-    await database.query("COMMIT")
-    const { rows } = await database.query("SELECT current_setting('app.claims') AS claims")
-    assert.match(`${rows[0]!.claims}`, /admin/)
-  })
-  assert.deepEqual(outcome, [null, []])
+test("a handler's `catch` may roll back, whether or not its COMMIT was reached", async () => {
+  const run = (ids: string, afterwards: (database: Connection) => unknown) =>
+    outcomeOf(async (database) => {
+      try {
+        await database.query(`BEGIN; INSERT INTO effects VALUES ${ids}; COMMIT`)
+        throw new Error("the mail was not sent")
+      } catch {
+        await database.query("ROLLBACK")
+        await afterwards(database)
+      }
+    })
+  const insert = (database: Connection) => database.query("INSERT INTO effects VALUES (2)")
+  assert.deepEqual(await run("(1)", () => Promise.reject(new Refusal("no"))), ["no", []])
+  assert.deepEqual(await run("(1), (1)", insert), [null, [2]])
+  await assert.rejects(run("(1)", insert), /savepoint/)
 })
 
-knownIssue("a deferred trigger has the local settings of the handler's transaction", /had no actor/, async () => {
+test("a deferred trigger has the local settings of the handler's transaction", async () => {
   await source.query(`CREATE TABLE deeds (id int); CREATE TABLE audits (actor text);
     CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS
       $$ BEGIN INSERT INTO audits VALUES (current_setting('app.doer')); RETURN NULL; END $$;
     CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON deeds INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()`)
-  await outcomeOf(async (database) => {
-    await database.query("BEGIN; SET LOCAL app.doer = 'ada'; INSERT INTO deeds VALUES (1); COMMIT")
-    await database.query("SELECT")
-  })
-  assert.deepEqual((await source.query("TABLE audits")).rows, [{ actor: "ada" }], "the trigger had no actor")
-})
-
-knownIssue("a local setting that a function makes ends with the handler's own transaction", /outlasted/, async () => {
-  await source.query("CREATE FUNCTION act_as(name text) RETURNS text RETURN set_config('app.actor', name, true)")
-  await outcomeOf(async (database) => {
-    await database.query("BEGIN; SELECT act_as('ben'); COMMIT")
-    const { rows } = await database.query("SELECT current_setting('app.actor') AS actor")
-    assert.equal(rows[0]!.actor, "", "the setting has outlasted its transaction")
-  })
+  const act = (database: Connection) =>
+    database.query("BEGIN; SET LOCAL app.doer = 'ada'; INSERT INTO deeds VALUES (1); COMMIT")
+  await assert.rejects(
+    outcomeOf((database) => act(database).then(() => database.query("SELECT"))),
+    /own COMMIT/,
+  )
+  await outcomeOf(act)
+  assert.deepEqual((await source.query("TABLE audits")).rows, [{ actor: "ada" }])
 })
 
 knownIssue("a handler can go on after it rolls back a transaction that has waited", /one at a time/, async () => {
