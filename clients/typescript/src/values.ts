@@ -3,12 +3,20 @@
 import { NO_NAME } from "./aggregates.js"
 import type { Parsers, Row, Value } from "./api.js"
 import type { Column, TextRow } from "./delta.js"
-import { parseJson } from "./json.js"
+import { LongFraction, parseJson } from "./json.js"
 
-/** A whole number is a `bigint` only if a `number` would print other digits, so whatever JavaScript wrote comes back. */
-const json = (text: string) => parseJson(text, (it) => (significant(it) === significant(`${+it}`) ? +it : BigInt(it)))
+/** A number stays a `number` unless that would print other digits, so whatever JavaScript wrote comes back. */
+const exact = (parse: (digits: string) => unknown) => (it: string) =>
+  significant(it) === significant(`${+it}`) ? +it : parse(it)
 
-const significant = (number: string) => /\d*[1-9]/.exec(number.replace(".", ""))?.[0]
+const significant = (number: string) => /[1-9](\d*[1-9])?/.exec(number.replace(/\.|e.*/gi, ""))?.[0]
+
+const json = (text: string) =>
+  parseJson(
+    text,
+    exact(BigInt),
+    exact((it) => new LongFraction(it)),
+  )
 
 /** Any other type stays text, since a number or a `Date` would round a `numeric` or a timestamp. */
 const PARSERS: Parsers = {
@@ -84,7 +92,7 @@ function parseArray(text: string, separator: string, parse: (item: string) => un
 export function print(value: Value): string {
   if (value instanceof Date) return value.toISOString()
   if (Array.isArray(value)) return `{${value.map(printItem).join(",")}}`
-  if (["string", "number", "bigint", "boolean"].includes(typeof value)) return String(value)
+  if (["string", "number", "bigint", "boolean"].includes(typeof value?.valueOf())) return String(value)
   throw new TypeError(`a query's value cannot be ${value === null ? "null: write IS NULL" : typeof value}`)
 }
 

@@ -12,6 +12,7 @@ import type { Client } from "./api.js"
 import type { LiveClient } from "./client.js"
 import type { ClientParts } from "./device/attachment.js"
 import type { Guess, Writes, WritesOptions } from "./writes/api.js"
+import { printJson } from "./writes/json.js"
 import { PendingWrites } from "./writes/pending.js"
 
 export * from "./writes/api.js"
@@ -36,7 +37,7 @@ export function createWrites<Guesses extends Record<string, Guess>>(
       if (send && !api) return send(write, { token, signal })
       const headers = { "content-type": "application/json", ...(token && { authorization: `Bearer ${token}` }) }
       // A redirect to a sign-in page would look like an answer.
-      return fetch(api ?? url!, { method: "POST", headers, body: JSON.stringify(write), redirect: "error", signal })
+      return fetch(api ?? url!, { method: "POST", headers, body: printJson(write), redirect: "error", signal })
     })
   }) as Writes as Writes<Guesses>
 }

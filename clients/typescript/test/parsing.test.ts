@@ -1,13 +1,17 @@
 import assert from "node:assert/strict"
 import { test } from "node:test"
+import { createElement } from "react"
+import { renderToString } from "react-dom/server"
 import type { Parsers } from "../src/api.js"
 import { LiveClient } from "../src/client.js"
+import { claimsOf } from "../src/identity.js"
 import { keyOf } from "../src/keys.js"
 import { State } from "../src/state.js"
 import { Field } from "../src/tanstack/values.js"
-import { reader } from "../src/values.js"
+import { print, reader } from "../src/values.js"
+import { pack, unpack, unpackToSend } from "../src/writes/args.js"
 import { Draft } from "../src/writes/draft.js"
-import { knownIssue } from "./helpers.js"
+import { printJson } from "../src/writes/json.js"
 
 test("a parser that throws for a related row leaves the list whole", (t) => {
   const parsers = { text: (text: string) => (text === "bad" ? assert.fail("cannot parse") : text) }
@@ -121,9 +125,29 @@ test("a guess writes a parser's object as its text, and loses no digit of a valu
 
 const FRACTION = "0.12345678901234567890123"
 
-knownIssue("a long fraction in JSON keeps its digits", /it was read as/, () => {
-  const { data } = reader([DATA], {})({ data: FRACTION })
-  assert.equal(`${data}`, FRACTION, `it was read as ${data}`)
+const readJson = (data: string) => reader([DATA], {})({ data }).data
+
+test("a long fraction in JSON keeps its digits, and any other is a plain number", () => {
+  for (const text of [FRACTION, "-12345678.123456789", "1.2345678901234567891E+5", "1e400", `0.${"0".repeat(400)}1`]) {
+    const [data] = readJson(`[${text}]`) as [number]
+    assert.deepEqual([`${data}`, data * 1, print(data)], [text, Number(text), text])
+    assert.equal(renderToString(createElement("p", null, data)), `<p>${text}</p>`)
+  }
+  assert.notDeepEqual(readJson(FRACTION), readJson(`${FRACTION}4`))
+  const plain = `[${0.1 + 0.2}, 0.50000000000000000000, 0.000000000000000000001, 0e100, ${2 ** -1000}, "${FRACTION}"]`
+  assert.deepEqual(readJson(plain), JSON.parse(plain))
+  const payload = btoa('{"exp":1800000000.1234567891}')
+  assert.equal(typeof claimsOf(`a.${payload}.b`)?.exp, "number")
+})
+
+test("a long fraction is written back with its digits, by a guess and to the API", () => {
+  assert.equal(
+    guessedText("jsonb", `[${FRACTION}]`, {}, (it) => [it, 1]),
+    `[[${FRACTION}],1]`,
+  )
+  const args = { text: "a", data: readJson(FRACTION), id: 1n }
+  assert.deepEqual(unpack(pack(args)), args)
+  assert.equal(printJson(unpackToSend(pack(args))), `{"text":"a","data":${FRACTION},"id":"1"}`)
 })
 
 test("TanStack DB may order by Temporal's objects, and by no others", () => {

@@ -45,7 +45,11 @@ export function needOf(
   const keys = items.flatMap((item) => (isJoin ? field.keyOf(item) : writer.textOf(field, item)) ?? [])
   // TanStack DB would join no rows at all, as when one column is an `int4` and the other an `int8`.
   if (isFirst && items.length > 0 && items.every((item) => field.hasOtherType(item))) throw field.refusalOf(items[0])
-  return { choice: { ...choice, column: field.sql }, keys }
+  if (!keys.some((key) => field.lastOf(key))) return { choice: { ...choice, column: field.sql }, keys }
+  // Such a key stands for a millisecond. The engine can look up a second, of whose rows TanStack DB keeps the right ones.
+  const time = field.column.type === "timestamptz" ? `${field.sql} AT TIME ZONE 'UTC'` : field.sql
+  const seconds = keys.map((key) => key.replace(/(\.\d+)?(\+00)?$/, ""))
+  return { choice: { ...choice, column: `date_trunc('second', ${time})` }, keys: seconds }
 }
 
 export const termsOf = (expression: Expression): Expression[] =>

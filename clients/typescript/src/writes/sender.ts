@@ -7,6 +7,7 @@ import { lenientJson } from "../pages.js"
 import { describe, isTransient } from "../protocol.js"
 import { backOff, sleep } from "../timing.js"
 import type { SentWrite } from "./api.js"
+import { unpackToSend } from "./args.js"
 import type { Outbox } from "./outbox.js"
 import type { Entry } from "./saved.js"
 import { TOO_OLD } from "./writers.js"
@@ -140,7 +141,7 @@ export class Sender {
       if (signal.aborted || entry !== this.#next() || this.host.terms(entry).refusal !== refusal) return
     }
     const denials = (this.#denials.get(entry) ?? 0) + 1
-    let answer = await post(refusal === undefined ? { args: JSON.parse(entry.args) } : { refusal })
+    let answer = await post(refusal === undefined ? { args: unpackToSend(entry) } : { refusal })
     const { status, body } = answer
     this.#denials.delete(entry)
     if (refusal === undefined && status >= 400 && !isTransient(status) && !PASSING.includes(status)) {

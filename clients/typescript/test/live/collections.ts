@@ -5,7 +5,7 @@ import { before, describe, type TestContext, test } from "node:test"
 import { setImmediate } from "node:timers/promises"
 import type { ClientOptions } from "../../src/index.js"
 import { createWrites } from "../../src/writes.js"
-import { knownIssue, seeded } from "../helpers.js"
+import { seeded } from "../helpers.js"
 import { Link, tanstacks } from "./adapter-support.js"
 import { WRITERS } from "./api.js"
 import { source, token, until } from "./support.js"
@@ -939,7 +939,7 @@ export function testCollections(version: string): void {
 
     // In the oldest version such a join ends in an error.
     if (version === "@tanstack/db")
-      knownIssue("a join by a Date has its partners", /'ready 1,3,board 1'/, async (t) => {
+      test("a join by a Date has its partners", async (t) => {
         await source.query("UPDATE cards SET at = at + '0.0004 s' WHERE id = 2")
         t.after(() => source.query("UPDATE cards SET at = date_trunc('second', at) WHERE id = 2"))
         const { all, collection } = app(t, "1", INDEXED, { parsers: { timestamptz: (text) => new Date(text) } })
