@@ -11,7 +11,7 @@ import type { Result, State } from "./state.js"
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
 
 /** All that a query needs of an overlay to give a snapshot. */
-export type Guesses = Pick<Overlay, "hasGuesses" | "rowsOf">
+export type Guesses = Pick<Overlay, "hasGuesses" | "rowsOf" | "isLoading">
 
 /** Lays pending writes over the published state. It is only a type, so an app that has no writes bundles none of that. */
 export interface Overlay {

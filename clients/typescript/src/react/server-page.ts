@@ -1,7 +1,8 @@
 // The rows with which a server has rendered the page. The browser hydrates with them, and one rule says for how long:
 // a query that has shown the page's rows keeps them until its own are loaded, at the page's position or a later one.
 //
-// The queries that hydrate together give way together, so that they stay at one position, unless one outlasts its patience.
+// The queries that hydrate together give way together, so that they stay at one position. One that outlasts its patience
+// is `loading`, and the others go on.
 
 import type { Query, Snapshot } from "../api.js"
 import { LiveClient } from "../client.js"
@@ -11,7 +12,7 @@ import { hydrated } from "../hydration.js"
 import { CONFIRMING_TIME } from "../ownership.js"
 import { type Guesses, type LiveQuery, listen, type Overlay } from "../query.js"
 import { MAX_TIME, type Timer } from "../timing.js"
-import type { Opener } from "./session.js"
+import { LOADING, type Opener } from "./session.js"
 
 export class ServerPage {
   readonly #state: Delta
@@ -66,9 +67,11 @@ export class ServerPage {
     const isReady = own && this.#hasReached && !this.#isAwaited(own)
     if (own?.status === "error" || (isReady && !this.#isWhole)) return this.#release(key)
     this.#held.add(key)
+    if (!this.#isPatient) return LOADING
     const { query, snapshot } = this.#render(key, open)
     const { host, core } = this.#frozen!.parts()
     this.#guesses ??= this.client.parts().host.overlay?.over(core.state, host.results)
+    if (this.#guesses?.isLoading) return LOADING
     if (!this.#guesses?.hasGuesses) return snapshot
     // A part that hydrates later must get the rows as the server had them.
     host.overlay = this.#guesses as Overlay
@@ -164,10 +167,10 @@ export class ServerPage {
         .filter(([key, { query }]) => this.#rendered.get(key)?.snapshot.status === "behind" && this.#isAwaited(query))
         .map(([, { query }]) => query as LiveQuery)
       const time = Math.min(...awaited.map(({ patience }) => patience))
-      if (awaited.length === 0) this.#isWhole = false
       // Offline, nothing is gained by giving up the wait for the writers.
-      else if (time <= MAX_TIME && (client.status === "live" || awaited.some(({ status }) => status === "loading")))
-        this.#patience ??= setTimeout(this.#split, time)
+      const mayGiveUp = client.status === "live" || awaited.some(({ status }) => status === "loading")
+      if (awaited.length === 0) [this.#isWhole, this.#patience] = [false, void clearTimeout(this.#patience)]
+      else if (time <= MAX_TIME && mayGiveUp) this.#patience ??= setTimeout(this.#split, time)
     }
     this.#tell()
   }

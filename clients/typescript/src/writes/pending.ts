@@ -25,6 +25,8 @@ import { Sender, type SenderHost } from "./sender.js"
 import { isOld, refusalsIn, TOO_OLD, Writers } from "./writers.js"
 
 const DOUBTFUL = "the user or the organization may have changed as it was made: await refresh() first"
+const NO_WRITERS =
+  "a page cannot show its rows beside earlier writes: have the server load `writers` before `dehydrate`"
 
 interface Promised {
   readonly promise: Promise<void>
@@ -225,7 +227,17 @@ export class PendingWrites implements Writes, Overlay {
       if (!isSame(present, entries)) [entries, draft] = [present, undefined]
       return entries
     }
+    // The state may or may not include such a write, and that stays so once the write is confirmed.
+    let isUnsure = false
+    const look = () => {
+      isUnsure ||= !rows && !this.#guessed.every(isLacking)
+      if (isUnsure) this.#reportOnce(state, new Error(NO_WRITERS))
+      return isUnsure
+    }
     return {
+      get isLoading() {
+        return look()
+      },
       get hasGuesses() {
         return update().length > 0
       },

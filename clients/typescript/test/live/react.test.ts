@@ -12,7 +12,6 @@ import type { List, Mutation } from "../../src/react.js"
 import { ClientProvider, useInfiniteQuery, useMutation, useQuery, useStatus, useWrites } from "../../src/react.js"
 import { applyWrite, type Connection, type SentWrite } from "../../src/server.js"
 import { createWrites, type Tables } from "../../src/writes.js"
-import { knownIssue } from "../helpers.js"
 import { MemoryRecords } from "../model/records.js"
 import { Link, mount } from "./adapter-support.js"
 import { sendTo, WRITERS } from "./api.js"
@@ -395,7 +394,7 @@ for (const [at, saved] of [true, false].entries()) {
   })
 }
 
-test("a query that does not load keeps the page's rows and the user's writes, while the others go on", async (t) => {
+test("a query that outlasts its patience is loading, so that the page's rows are not shown beside newer ones", async (t) => {
   let hasCards = false
   const { client, writes, drawn, goOnline, hydrateCards, shows } = await visit(t, "30", true, {
     patience: 100,
@@ -406,29 +405,28 @@ test("a query that does not load keeps the page's rows and the user's writes, wh
   await hydrateCards()
   goOnline()
   await source.query("INSERT INTO boards VALUES (31, '30')")
-  await shows("live 2 new")
+  await shows("live 2 loading")
   await writes.run("mark").confirmed
   await source.query("UPDATE cards SET title = 'last' WHERE id = 30; DELETE FROM boards WHERE id = 31")
-  await shows("live 1 new!")
+  await shows("live 1 loading")
   hasCards = true
   await shows("live 1 last")
-  assert.deepEqual(drawn, ["new", "new!", "last"])
+  assert.deepEqual(drawn, ["new", "loading", "last"])
 })
 
-async function showsEarlierWrites(t: TestContext, user: string, earlier: Earlier) {
-  const { writes, drawn, goOnline, hydrateCards, shows } = await visit(t, user, true, {}, earlier)
-  await until("the writes have been read", () => writes.pending.length === 2)
-  await hydrateCards()
-  assert.equal(drawn.at(-1), "new!!", `the page shows ${drawn.at(-1)}`)
-  goOnline()
-  await until("they are confirmed", () => writes.pending.length === 0)
-  await shows("live 1 new!!")
-  assert.deepEqual(drawn, ["new!", "new!!"])
+for (const [user, earlier, shown] of [
+  ["40", "with writers", ["new!", "new!!"]],
+  ["41", "without writers", ["new!", "loading", "new!!"]],
+] as const) {
+  test(`a page ${earlier} shows the guesses of just those earlier writes that it lacks, or else no rows`, async (t) => {
+    const { link, writes, drawn, goOnline, hydrateCards, shows } = await visit(t, user, true, {}, earlier)
+    await until("the writes have been read", () => writes.pending.length === 2)
+    await hydrateCards()
+    assert.deepEqual(drawn, shown.slice(0, 2))
+    goOnline()
+    await until("they are confirmed", () => writes.pending.length === 0)
+    await shows("live 1 new!!")
+    assert.deepEqual(drawn, shown)
+    assert.equal(/load `writers`/.test(link.errors.join()), earlier === "without writers")
+  })
 }
-
-test("a page with the writers shows the guesses of just those earlier writes that it lacks", (t) =>
-  showsEarlierWrites(t, "40", "with writers"))
-
-knownIssue("a page without the writers shows an earlier visit's pending write", /the page shows new!$/m, (t) =>
-  showsEarlierWrites(t, "41", "without writers"),
-)
