@@ -289,8 +289,8 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A count by an enum ignored a guess that emptied its only group](count-by-an-enum-ignores-a-guess.md)
 - [A count with a search is blank under repeated moves (open)](count-with-a-search-is-blank-under-repeated-moves.md)
 - [An on-demand filter by a Date lacked rows](date-filter-misses-microseconds.md)
-- [An on-demand join by a Date lacks partners](date-join-misses-microseconds.md)
-- [A deferred trigger misses the local settings of a handler's transaction](deferred-trigger-misses-a-local-setting.md)
+- [An on-demand join by a Date lacked partners](date-join-misses-microseconds.md)
+- [A deferred trigger missed the local settings of a handler's transaction](deferred-trigger-misses-a-local-setting.md)
 - [A column of the demo ended at 1,000 cards](demo-column-ends-at-a-thousand-cards.md)
 - [The demo hid the failures of its API](demo-hides-failures-of-its-api.md)
 - [The demo lost an edited title](demo-loses-an-edited-title.md)
@@ -337,7 +337,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A mark for `CLUSTER` that is taken back costs a refetch (open)](mark-for-cluster-that-is-taken-back-costs-a-refetch.md)
 - [A subscriber lost the shapes in force, or stopped at their next change](move-by-logical-replication-loses-the-shapes.md)
 - [A new node vouched for one that nobody could call](new-node-vouches-for-an-unreachable-one.md)
-- [A new session deletes the app's own columns in PGlite](new-session-deletes-own-columns.md)
+- [A new session deleted the app's own columns in PGlite](new-session-deletes-own-columns.md)
 - [A node that moves with a new file no longer followed its fellows](node-that-moves-with-a-new-file-leaves-its-fellows.md)
 - [An older engine's rows were shown in place of a count](old-engine-ignores-a-grouping.md)
 - [A tab of the earlier build overtakes a new tab's writes](old-tab-overtakes-a-new-tabs-write.md)
@@ -371,6 +371,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A second tab on PGlite lost saved writes](second-tab-on-pglite-loses-saved-writes.md)
 - [A server's rows outlasted a change of `user`](server-rendered-rows-outlast-a-change-of-user.md)
 - [A handler's SET LOCAL outlasted its own COMMIT](set-local-outlasts-a-handlers-commit.md)
+- [A page from a server showed rows that might be wrong](server-rendered-page-shows-rows-that-may-be-wrong.md)
 - [SIGHUP killed a node that takes no clients](sighup-kills-a-node-that-takes-no-clients.md)
 - [`SIGHUP` killed a node with no shapes](sighup-kills-a-node-with-no-shapes.md)
 - [A sign-out shut the next client out of PGlite](sign-out-shuts-the-next-client-out-of-pglite.md)

@@ -1,6 +1,6 @@
-# An on-demand join by a Date lacks partners
+# An on-demand join by a Date lacked partners
 
-This is open. A second model's reading of [the fix for filters by a `Date`](date-filter-misses-microseconds.md) showed it with a cluster. It is older than that fix.
+A second model's reading of [the fix for filters by a `Date`](date-filter-misses-microseconds.md) showed it with a cluster. It is older than that fix.
 
 ## How it shows
 
@@ -10,10 +10,12 @@ Times are parsed as `Date`s, and two on-demand collections are joined by a `time
 
 The engine is asked for a join's keys as exact values, and a `Date` gives only the first microsecond of its millisecond.
 
-## Why it is open
+## Fix
 
-No fix was built. Ranges, as filters use, would load the whole table once a join has over 20 keys. That would also hit joins by whole seconds, which work today.
+If the parser drops microseconds, the join asks for `date_trunc('second', column)` of its keys, and TanStack DB discards the extra rows. The engine refuses `'milliseconds'`. Ranges, as filters use, would load the whole table once a join has over 20 keys.
+
+Such a join downloads every row of each second, and cannot use `lookup_columns`.
 
 ## Test
 
-An expected failure in `clients/typescript/test/live/collections.ts`: "a join by a Date has its partners".
+In `clients/typescript/test/live/collections.ts`: "a join by a Date has its partners".

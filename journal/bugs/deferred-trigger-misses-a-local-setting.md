@@ -1,6 +1,6 @@
-# A deferred trigger misses the local settings of a handler's transaction
+# A deferred trigger missed the local settings of a handler's transaction
 
-This is open. A model's reading of [the fix for `SET LOCAL`](set-local-outlasts-a-handlers-commit.md), which caused it, found it.
+A model's reading of [the fix for `SET LOCAL`](set-local-outlasts-a-handlers-commit.md), which caused it, found it.
 
 ## How it showed
 
@@ -14,6 +14,16 @@ The handler's `COMMIT` releases a savepoint, so deferred triggers run at the wri
 
 `SET CONSTRAINTS ALL IMMEDIATE` would run the triggers in time. But it lasts for the rest of the write, and no statement gives each constraint its own default back. It would also check what statements outside that transaction have deferred. It was not built. Undoing the earlier fix would let a role outlast its transaction, which is worse.
 
-## Test
+## Fix
 
-In `clients/typescript/test/live/guesses.test.ts`, expected to fail: "a deferred trigger has the local settings of the handler's transaction".
+A savepoint cannot imitate a `COMMIT`, so `writes/nesting.ts` fails the write at any statement after the handler's outermost one, and `writes/locals.ts` is deleted. Settings then last exactly until the real commit. That also covers a setting that a function makes, which no reading of the text could find.
+
+A `ROLLBACK` may still follow, since a `catch` sends one whether or not the `COMMIT` was reached. Refusing it would hide the `Refusal` that the handler throws next.
+
+## Cost and limits
+
+A handler with two transactions in a row must be rewritten, even if it sets nothing, since Postgres lists no custom settings. It fails at its first run, and the client keeps the write. [A rollback of statements that were not sent back to back](handlers-rollback-undoes-another-transaction.md) has another cause, and still fails the write.
+
+## Tests
+
+In `clients/typescript/test/live/guesses.test.ts`: "no statement follows a handler's own COMMIT, since it would have that transaction's local settings", and the two after it. They replace the tests of `locals.ts`. Five others went on after a commit only by the way, and now nest their transactions or roll back first.

@@ -18,7 +18,7 @@ A first version let a query go as soon as it had rows. The test then showed a bl
 
 ## Cost and limits
 
-Only the writers say whether the page includes a write from an earlier visit or another tab. If the server has not loaded them, such a write shows only when the client has caught up. The review's checker of React saw that. If the writers outlast the patience, a write can still hide the rows, as on any page.
+Only the writers say whether the page includes a write from an earlier visit or another tab. If the server had not loaded them, such a write showed only when the client had caught up, until [a later fix](server-rendered-page-shows-rows-that-may-be-wrong.md). The review's checker of React saw that. If the writers outlast the patience, a write can still hide the rows, as on any page.
 
 No client can do better offline. Take a write that appends "!", and a page that shows "new!". Either the write is in it, or somebody else typed that title while the write was on its way. The page and the store are the same in both cases, and the right answers are "new!" and "new!!".
 
@@ -26,4 +26,4 @@ No client can do better offline. Take a write that appends "!", and a page that 
 
 ## Tests
 
-In `clients/typescript/test/live/react.test.ts`: "a page shows a pending write at once, and never goes back" and "a page with the writers shows the guesses of just those earlier writes that it lacks". The same without the writers is an expected failure.
+In `clients/typescript/test/live/react.test.ts`: "a page shows a pending write at once, and never goes back" and "a page with the writers shows the guesses of just those earlier writes that it lacks".

@@ -2,6 +2,8 @@
 
 A model's review of the clients at `a105ae6d` suspected this, and a second model's reading of [the fix for a handler's rollback](handlers-rollback-undoes-another-transaction.md) showed it. Its script is `set-local-outlasts-a-handlers-commit`.
 
+The fix below has been replaced, with its tests: [a handler may now send nothing after its own `COMMIT`](deferred-trigger-misses-a-local-setting.md#fix).
+
 ## How it showed
 
 A handler took a role in a transaction of its own, committed, and then updated a row. The role's policies hid that row, and the write was confirmed without the update (P60). A role with more rights would have been kept as well.

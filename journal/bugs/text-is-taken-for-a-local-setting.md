@@ -2,6 +2,8 @@
 
 A model's reading of [the fix for `SET LOCAL`](set-local-outlasts-a-handlers-commit.md) found this, with the real Kysely, Knex and Drizzle. Its script is `text-is-taken-for-a-local-setting`. Plain use of all three worked.
 
+The fix below has been replaced, with its tests: [a handler may now send nothing after its own `COMMIT`](deferred-trigger-misses-a-local-setting.md#fix).
+
 ## How it showed
 
 - A quoted text such as `'how do I set local data_directory'` had the write read that setting. Under a role that may not, the write failed at every try, and later writes waited (P52).
