@@ -9,7 +9,7 @@ That left two decisions: at which position to read, and how to find the rows.
 The obvious reply is the newest rows with the newest offset. It is wrong, because the client adopts the offset of whichever reply comes last, and its stream then skips changes to the rows that it already had.
 [The documentation](design/subsets.md#which-position-a-subset-is-read-at) gives the five rules that replace it.
 
-Each alternative is still built, as a stand-in in [`subset-rules.mjs`](../tests/clients/subset-rules.mjs), and `make test` shows the real TanStack DB ending with wrong rows under it.
+Each alternative is still built, as a stand-in in `subset-rules.mjs`, and `make test` shows the real TanStack DB ending with wrong rows under it.
 
 | alternative | how it loses |
 |---|---|
@@ -33,7 +33,7 @@ reads only what it finds, but asks Postgres once for each key.
 The first version (`57d165e`) used the subset's own filter where Postgres had an index for it, and otherwise scanned the shape into a heap. So every page of a list scanned the table, and a new key was read from Postgres
 even when the store had the whole table. The present one (`59b83d0`) seeks in the shape's groups with the ordered read that windows use, and prefers them as soon as the store says that they are resident.
 
-Both ran [the benchmark](../crates/sharedview/benches/subsets.rs) once on a shared machine, with a table of only 50,000 rows so that the first could finish. [The results](results/subsets.md) have every run.
+Both ran the benchmark once on a shared machine, with a table of only 50,000 rows so that the first could finish. [The results](results/subsets.md) have every run.
 
 | | a scan into a heap (at `6c16b74`) | a seek |
 |---|--:|--:|

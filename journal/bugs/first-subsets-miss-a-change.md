@@ -16,7 +16,7 @@ so each endless list loaded its whole table, and `tanstack.mjs` failed with "loa
 
 **Kept: two 409s.** A 409 to a request that had a handle makes Electric's client send that handle as `expired_handle` from then on, and a late 409 to a request without one does not overwrite it.
 So the first 409 offers a start, and the second confirms it only if `expired_handle` is unchanged. No subset is read until it has changed, and then at the end of Postgres's log, so nodes that are far apart do not matter either.
-[`start.rs`](../../crates/http/src/electric/start.rs) has the argument.
+`start.rs` has the argument.
 
 **Then: no start is taken from another request.** A late offer used to be read at once, with the start that it found in `expired_handle`. Streams of one shape in one page share that parameter, so the start could be another stream's,
 and the read changed nothing that a later offer of its own stream could see. Only a start from ten seconds back hid that. Now every read follows a 409 of its own stream, which gives the parameter a value that it has never had.

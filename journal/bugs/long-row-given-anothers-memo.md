@@ -22,7 +22,7 @@ None.
 
 ## Tests
 
-`threads_that_list_groups_at_once_never_judge_one_row_by_the_array_of_another` in the engine's [`subsets.rs`](../../crates/engine/tests/engine/subsets.rs). It needs several cores to show the bug.
+`threads_that_list_groups_at_once_never_judge_one_row_by_the_array_of_another` in the engine's `subsets.rs`. It needs several cores to show the bug.
 
 ## Second reading
 

@@ -22,7 +22,7 @@ None. The rows and their order are the same, and no format has changed.
 
 ## Tests
 
-The first two tests in the engine's [`subsets.rs`](../../crates/engine/tests/engine/subsets.rs), one for each way in which a page ends.
+The first two tests in the engine's `subsets.rs`, one for each way in which a page ends.
 
 ## Second reading
 

@@ -14,7 +14,7 @@ The parameters are parsed from their text, and a number is passed on as it was w
 
 ## Tests
 
-`a_number_keeps_every_digit`, in [`subset_request.rs`](../../crates/http/src/electric/subset_request.rs).
+`a_number_keeps_every_digit`, in `subset_request.rs`.
 
 ## Second reading
 

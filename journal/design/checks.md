@@ -11,7 +11,7 @@ A † marks a test that was written together with the code that it tests, and no
 
 | promise | check | limits |
 |---|---|---|
-| Electric's client works unmodified, by long-poll and by server-sent events (SSE). | `electric_client` | Tested with version 1.5.28. Subsets need `--electric-subsets`. They are tested with TanStack DB, and have [risks of their own](subsets.md#what-the-flag-risks). |
+| Electric's client works unmodified, by long-poll and by server-sent events (SSE). | `electric_client` | Tested with version 1.5.28. Subsets get a 400. |
 | `useShape` and eager TanStack DB collections also work unmodified, directly and behind nginx. | `cluster/ecosystem` † | They need [an option](../../docs/from-electric.md). We have not tried the Elixir client. |
 | `awaitTxId` resolves only once the write is in the client's rows. | `cluster/ecosystem` † | It [can time out](../../docs/from-electric.md) for a write during a first sync. |
 | A [window](../../docs/queries.md#windows) is Postgres's `ORDER BY … LIMIT` at every position, with ties, NULLs and moves that replace all its rows. | `make faults`; Kestrel's `windows` part †; `random` †, `cluster/windows` †, the simulation † | Ties follow the primary key's text if the engine cannot order that key as Postgres does. One commit that replaces 1,000 windows of 1,000 rows on one node [took up to 6 s](../results/performance.md#measurements), which breaks promise 4. |
@@ -95,7 +95,6 @@ It still checks every state. Some things need more than that:
 
 - **Windows.** Postgres also sorts every row version that passed the filter. At each position the checker keeps the first few of the versions that existed then.
   At intervals it compares the result with Postgres's own `ORDER BY … LIMIT`.
-- **Subsets.** A subset is judged as a window at one position. If its client has only changes, the rows that the client then holds must be right at its next `up-to-date`, and its stream must not begin later than any of them.
 - **Channels.** At each checkpoint, every member is judged as if it had received `up-to-date` at that position.
 - **Tables that undergo [everyday operations](#everyday-operations)** are not replayed. Instead, every transaction on them ends by running each query on the original database, and writing the results into the log.
 - **Failovers and restores** leave the database with several histories. Everything that a client received between two refetches must fit one of those histories, whatever handles it had.
@@ -133,7 +132,6 @@ These run beside that load:
 | | |
 |---|---|
 | windows | Sixty queries, with ties, NULLs, and text in libc and ICU order. Some moves replace all the rows of a window. Each window has three clients: a steady one, a slow one and one that keeps reconnecting. |
-| subsets | Clients that load rows on demand or progressively. Each interrupts its stream to ask for a subset about once a second. |
 | channels | Forty channels, over WebSockets and over POST, with six or seven shapes each. One shape joins late, and migrations make another refetch. Two channels in five also remove shapes, add them again, and reconnect. |
 | permissions | The nodes have a secret. A quarter of the clients' streams are signed, and the others share handles, so that they can be compared. Up to six users follow [named shapes](../../tools/testing/faults/src/access/shapes.toml) with tokens, over HTTP and on channels: narrowed, with related rows, and with `now()`. Twice a second the nodes are asked for what they must refuse, with a bad token, another user's handle or too early an offset. No token expires during a round. |
 | wide columns | A table with seven TOASTed columns. For six of them, the first query that selects, filters or orders by the column arrives during the round. |

@@ -89,11 +89,6 @@ When a key gains its first parent or loses its last, or when a view that was rea
 It looks up only the rows that the change concerns. For that it keeps [the first rows](../../crates/engine/src/related/first_rows.rs) of a large group with a limit, and [which rows asked a subquery what](../../crates/engine/src/related/dependents.rs).
 Those and the counts are a cache. Any node works them out again from the query's rows at the client's position.
 
-## Subsets
-
-A [subset](subsets.md) is a one-off read of a part of a shape, such as "the next 20 by rank". With `--electric-subsets`, the engine answers it as [a first sync with a further filter, order and limit](../../crates/engine/src/subset.rs), from the store and at one position. It keeps nothing
-for the subset afterwards, because the client already receives every change to the whole shape. The subset's filter comes from an untrusted client, so it is tested only on rows that the shape's own filter has admitted.
-
 ## Channels
 
 A [channel](../../docs/protocol.md#channels) [merges the feeds](../../crates/serve/src/channel/mod.rs) of several shapes for one client. It finds the lowest position that all of those feeds have completed, sends each shape's changes up to there, and then sends a checkpoint.
@@ -124,7 +119,7 @@ Every serve node also sends each edge the LSN, id and time of each commit, witho
 | The edge is slow or frozen. | Delays no other. The serve node keeps no queue for it, and drops it after 10 s. The edge then takes its queries again, and its clients stay connected. |
 | The edge dies. | Its clients reconnect to another, and find their queries still live on the same serve nodes. |
 
-A [subset](subsets.md) that is being read when its node fails gets a 503, which clients retry. [Operations](../../docs/operations.md) lists the metrics.
+[Operations](../../docs/operations.md) lists the metrics.
 
 ## Collations
 

@@ -1,5 +1,7 @@
 # Electric's subsets
 
+**Subsets [have been removed](../subsets-removed.md).** This page describes them as they were at `4bf6f264`.
+
 Electric's client can follow a shape's changes, and load rows only when a screen needs them: "the tasks of project 7", or "the next 20 by rank". Each such request is for a **subset**, which Electric calls a *subset snapshot*.
 TanStack DB's on-demand and progressive modes are built on subsets, as are `requestSnapshot` and `fetchSnapshot`.
 
@@ -107,7 +109,7 @@ of whichever reply comes last. If that offset were later than the position of an
 
 With `log=full`, as in progressive mode, the client does not adopt the reply's offset, but the subset is still read at the client's offset, so that it agrees with the first sync and with other subsets. If its own key is newer than that, it is found among the shape's rows. It gets a 400 if their group is too large and the next key is not old enough. With `offset=-1` it is read at the newest position.
 
-[`subset-rules.mjs`](../../tests/clients/subset-rules.mjs) forces each race with the real TanStack DB. It must end with Postgres's rows against the engine, and with wrong rows against a stand-in that lacks the rule.
+`subset-rules.mjs` forces each race with the real TanStack DB. It must end with Postgres's rows against the engine, and with wrong rows against a stand-in that lacks the rule.
 
 ### Replies with no handle
 

@@ -107,7 +107,7 @@ follow("sse", libraries.client, { liveSse: true })
 follow("react", libraries.react)
 await follow("pglite", libraries.pglite)
 if (proxy === "nginx") for (let count = 0; count < 30; count++) follow("crowd", libraries.client)
-// These nodes refuse subsets. A query that needs them must fail, and never pass the changes that follow for its rows.
+// Nodes refuse subsets. A query that needs them must fail, and never pass the changes that follow for its rows.
 const needSubsets = ["on-demand", "progressive"].map((mode) => [follow(mode, libraries.subsets(mode)), followers.pop()])
 await allCatchUp("the first syncs")
 
@@ -153,7 +153,7 @@ await allCatchUp("an optimistic insert")
 
 for (const [query, { shown }] of needSubsets) {
   assert.deepEqual([query.status, shown], ["error", []])
-  assert.match(`${query.utils.lastSubsetError?.message}`, /--electric-subsets/)
+  assert.match(`${query.utils.lastSubsetError?.message}`, /subsets are not supported/)
 }
 for (const check of await Promise.all(confirmations)) check()
 for (const follower of followers) {

@@ -74,7 +74,7 @@ fn measure(kind: &str, order: &str) {
     phase(&format!("{kind}, first syncs"), node, |node| {
         for &subscription in &ids {
             let request = node.new_request();
-            node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+            node.step(Input::FirstSync { request, subscription, at, after: None });
             node.settle();
         }
     });
@@ -171,7 +171,7 @@ fn measure_related(includes: bool) {
         let tasks = shape("tasks", &format!("{visible} ORDER BY id DESC LIMIT 50"));
         let subscription = node.subscribe_to(&Shape { relations: relations.collect(), ..tasks });
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
     };
     (0..100).for_each(|user| open(node, user));

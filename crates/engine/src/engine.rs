@@ -85,7 +85,7 @@ impl Engine {
             Input::Batch(batch) => self.follow(&batch),
             Input::Subscribe { query, plan, params } => self.subscribe(query, *plan, params),
             Input::Unsubscribe(id) => self.end(id, Ending::Unsubscribed),
-            Input::FirstSync { request, subscription, at, after, subset } => {
+            Input::FirstSync { request, subscription, at, after } => {
                 match workers.owner_of(subscription).zip(workers.subscription(subscription)) {
                     None => workers.writer.refuse(request, Reason::Ended),
                     Some((worker, &Subscription { plan, user, .. })) => {
@@ -93,7 +93,7 @@ impl Engine {
                         let asker =
                             Asker { task, priority: Priority::FirstSync, subscription: Some(subscription) };
                         let first_sync =
-                            FirstSync::new(shared, request, Place { asker, subscription, at, after, subset });
+                            FirstSync::new(shared, request, Place { asker, subscription, at, after });
                         self.tasks[worker.number()].add_first_sync(
                             workers.get_mut(worker),
                             request,

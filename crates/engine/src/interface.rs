@@ -12,7 +12,6 @@ use crate::event::Event;
 use crate::ids::{ReadId, RequestId, SubscriptionId};
 use crate::probe::NOT_HYDRATED;
 use crate::progress::Progress;
-use crate::subset::SubsetRead;
 
 /// Leaves the position of a first sync to the engine. It is no earlier than the frontier at the request, and is where a new
 /// subscription goes live, so its client has nothing to catch up on.
@@ -37,8 +36,6 @@ pub enum Input {
         subscription: SubscriptionId,
         at: Position,
         after: Option<Cursor>,
-        /// Asks only for the rows that are also in this subset.
-        subset: Option<SubsetRead>,
     },
     /// Asks for a page of the events that follow a place that the engine has reached.
     CatchUp {

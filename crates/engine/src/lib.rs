@@ -29,7 +29,7 @@
 //! | `margins`, `window` | A further stage for windows, which keeps only the first rows in an order. |
 //! | `summaries`, `summarised_span` | The first rows of each large team, which its members' windows share. |
 //! | `tallies` | The counts and sums of each large team, which its members' aggregates share. |
-//! | `operator`, `subset` | What a plan makes of its rows. The schedules below work through it. |
+//! | `operator` | What a plan makes of its rows. The schedules below work through it. |
 //! | `flips`, `ticks`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
 //! | `caches`, `local_moves` | What lets a move do without the store. |
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
@@ -90,7 +90,6 @@ mod shared;
 mod sifting;
 mod sorted_candidates;
 mod subscriptions;
-mod subset;
 mod summaries;
 mod summarised_span;
 mod tallies;
@@ -116,7 +115,6 @@ pub use interface::{
     Reason, Statistics,
 };
 pub use progress::Progress;
-pub use subset::SubsetRead;
 pub use threads::{OneThread, Share, Threads, run_each};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};
 pub use turns::Turns;

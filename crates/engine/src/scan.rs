@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use sv_model::{Cursor, Edge, Group, Key, OrderedRange, Page, Position, Want};
+use sv_model::{Cursor, Group, Key, OrderedRange, Page, Position, Want};
 
 use crate::tuning::Tuning;
 
@@ -23,8 +23,6 @@ pub struct Scan {
     pages_read: u32,
     /// What is left of an ordered scan, which asks for all its groups each time.
     range: Option<Arc<OrderedRange>>,
-    /// The stretches of the order that follow the range.
-    later: VecDeque<[Edge; 2]>,
 }
 
 impl Scan {
@@ -40,18 +38,12 @@ impl Scan {
             window,
             pages_read: 0,
             range: None,
-            later: VecDeque::new(),
         }
     }
 
     /// A scan of the rows of all the groups together, in an order. Each page has more rows than the one before.
     pub fn ordered(groups: Vec<Group>, at: Position, range: OrderedRange) -> Scan {
         Scan { range: Some(Arc::new(range)), ..Scan::new(groups, at, None, usize::MAX) }
-    }
-
-    /// Makes an ordered scan go on through these stretches, once it has finished its range.
-    pub fn followed_by(self, later: VecDeque<[Edge; 2]>) -> Scan {
-        Scan { later, ..self }
     }
 
     /// Changes the number of rows in an ordered scan's next page.
@@ -85,9 +77,6 @@ impl Scan {
         if let (Some(range), Some(_)) = (&mut self.range, more) {
             let last = page.last_row().expect("the page ends with a row");
             *range = Arc::new(range.after(last));
-            return;
-        } else if let (Some(range), Some([from, to])) = (&mut self.range, self.later.pop_front()) {
-            *range = Arc::new(OrderedRange { from, to, ..OrderedRange::clone(range) });
             return;
         }
         let done =

@@ -49,7 +49,7 @@ fn with_comments(task: i64, comments: &str) -> Shape {
 fn open(node: &mut Node, shape: &Shape) -> SubscriptionId {
     let subscription = node.subscribe_to(shape);
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     assert!(node.effects.drain(..).any(|it| matches!(it, Effect::Synced { .. })));
     subscription

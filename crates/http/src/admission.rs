@@ -18,7 +18,7 @@ use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::channel::names::ClientNames;
 use crate::pages::{PageMemory, PageReader};
-use crate::stream::offset::{Offset, ReadAhead};
+use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
 
 /// A long poll ends when its token expires. This is the time that it then has to make its answer.
@@ -56,7 +56,7 @@ impl Admission {
         grant: Option<&Grant>,
     ) -> PageReader {
         let (memory, user) = (self.page_memory.clone(), grant.map(|grant| grant.user.clone()));
-        PageReader { memory, subscription: subscription.clone(), at, after: None, subset: None, user }
+        PageReader { memory, subscription: subscription.clone(), at, after: None, user }
     }
 
     /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset
@@ -79,23 +79,15 @@ impl Admission {
         }
     }
 
-    /// Call it after choosing that position, if nothing is read there. Once its epoch has ended, a subscription gives its
-    /// beginning as its head, and a node that is still in that epoch would honour the seal.
-    pub fn require_epoch(&self, subscription: &Subscription) -> Result<(), Refusal> {
-        let is_current = self.serve.epoch() == Some(subscription.identity().epoch);
-        is_current.then_some(()).ok_or_else(Refusal::overtaken)
-    }
-
-    /// The checks of an offset that admission leaves out: its handle's seal, its age, any lapse of access, and the rows that a client has read
-    /// ahead of it. Nothing may be read at a position that a client chose without them. Returns the handle to go on with.
+    /// The checks of an offset that admission leaves out: its handle's seal, its age, and any lapse of access.
+    /// Nothing may be read at a position that a client chose without them. Returns the handle to go on with.
     pub async fn check_offset(
         &self,
         subscription: &Subscription,
         place: (Handle, &Offset),
-        ahead: Option<&ReadAhead>,
         access: (Option<&Holder>, Option<&Grant>),
     ) -> Result<Handle, Refusal> {
-        Ok(self.check_or_leap(subscription, place, ahead, access, false).await?.0)
+        Ok(self.check_or_leap(subscription, place, access, false).await?.0)
     }
 
     /// [`Admission::check_offset`] for a caller who, if `can_leap`, sends any [leap](crate::access::crossing) that this
@@ -104,7 +96,6 @@ impl Admission {
         &self,
         subscription: &Subscription,
         (handle, place): (Handle, &Offset),
-        ahead: Option<&ReadAhead>,
         (holder, grant): (Option<&Holder>, Option<&Grant>),
         can_leap: bool,
     ) -> Result<(Handle, Option<Chunk>), Refusal> {
@@ -142,12 +133,6 @@ impl Admission {
                     .await?
                 }
             };
-        }
-        let Some(&ReadAhead { history, position }) = ahead else { return Ok((handle, leap)) };
-        // A node that is behind those rows must not say that the client is up to date.
-        Box::pin(self.serve.retrace(history.epoch, history.incarnation, position)).await?;
-        if history != subscription.history() {
-            return Err(Refusal::Refetch("restored"));
         }
         Ok((handle, leap))
     }

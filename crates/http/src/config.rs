@@ -19,12 +19,6 @@ pub struct Config {
     pub request_timeout: Duration,
     /// How long a client may take over one page of a first sync.
     pub page_timeout: Duration,
-    /// Whether to answer subsets, which Electric's client needs for its on-demand and progressive modes. It is off since
-    /// that client can then miss changes, in races that no node can see: `journal/subsets-behind-a-flag.md`. It is for
-    /// an app that cannot move to our client yet, and accepts that.
-    pub electric_subsets: bool,
-    /// [`sv_serve::Config::subset_rewind`].
-    pub subset_rewind: Duration,
     /// The limit on authenticated connections. Beyond it, requests for shapes get a 503.
     pub max_connections: usize,
     /// Memory for all the connections that have not authenticated. At the bound, the oldest are closed.

@@ -17,8 +17,7 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use sv_model::{Position, Row};
 use sv_ports::{Cursor, Reserved, Room, Tab};
-use sv_query::Charge;
-use sv_serve::{Refusal, Subscription, SubsetReader, SyncPage};
+use sv_serve::{Refusal, Subscription, SyncPage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -188,8 +187,6 @@ pub struct PageReader {
     pub subscription: Subscription,
     pub at: Position,
     pub after: Option<Cursor>,
-    /// Set if only a subset of the rows is read, with the number of rows that are still wanted.
-    pub subset: Option<(SubsetReader, u64)>,
     /// Requests with the secret have no user, and queue in the order in which they came.
     pub user: Option<Arc<User>>,
 }
@@ -201,27 +198,11 @@ impl PageReader {
         let mut this = self.clone();
         let read = move |tab: Option<Tab>| async move {
             if let Some(tab) = tab {
-                this.subset.iter_mut().for_each(|(subset, _)| subset.charge_to(tab.clone()));
                 this.subscription.charge_to(tab);
             }
             this.read_after(this.after.clone(), QUEUE_TIME).await
         };
-        let charge = match self.subscription.plan().charge {
-            Charge::Nothing if self.subset.is_some() => Charge::Bytes,
-            _ if self.subset.as_ref().is_some_and(|(subset, _)| subset.chooses_groups()) => Charge::Bytes,
-            charge => charge,
-        };
-        meter.run((self.subscription.clone(), charge), read).await
-    }
-
-    /// Moves on to the page after one of `count` rows.
-    pub fn advance(&mut self, more: Cursor, count: u64) {
-        self.after = Some(more);
-        self.subset.iter_mut().for_each(|(_, wanted)| *wanted -= count);
-    }
-
-    pub fn wants_rows(&self) -> bool {
-        self.subset.as_ref().is_none_or(|(_, wanted)| *wanted > 0)
+        meter.run((self.subscription.clone(), self.subscription.plan().charge), read).await
     }
 
     async fn read_after(
@@ -276,16 +257,12 @@ impl PageReader {
         drop(queueing);
         let memory = memory?.expect("it is never closed");
         // The engine goes on with a read when its client hangs up, so a task of its own keeps the turn and the memory.
-        let (mut subscription, mut subset, at) = (self.subscription.clone(), self.subset.clone(), self.at);
+        let (mut subscription, at) = (self.subscription.clone(), self.at);
         if let Some(user) = &self.user {
             subscription.act_for(user.number);
-            subset.iter_mut().for_each(|(subset, _)| subset.act_for(user.number));
         }
         let read = tokio::spawn(async move {
-            let page = match subset {
-                Some((subset, wanted)) => subset.page(at, after, wanted).await,
-                None => subscription.first_sync(at, after).await,
-            };
+            let page = subscription.first_sync(at, after).await;
             drop(reading);
             page.map(|page| (page, memory))
         });

@@ -183,12 +183,6 @@ impl Table {
         Key::new(self.primary_key.iter().map(|slot| row.cell(*slot)))
     }
 
-    /// Whether two rows have one primary key. Copies of a row can differ in their bytes, if a column was added, dropped
-    /// or omitted between the times at which they were read.
-    pub fn is_same_row(&self, a: &Row, b: &Row) -> bool {
-        self.primary_key.iter().all(|slot| a.cell(*slot) == b.cell(*slot))
-    }
-
     /// The newest schema version of the table or any column. A whole row that was read before it must be read
     /// again.
     pub fn rewritten_at(&self) -> Position {

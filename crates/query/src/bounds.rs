@@ -36,7 +36,7 @@ impl Select {
 }
 
 /// Decides which constants are cheap enough to seek by. Doing without one only makes a read longer.
-pub struct Meter {
+struct Meter {
     allowance: Allowance,
     /// Each later constant may be compared with the costliest so far.
     costliest: Cell<usize>,
@@ -50,7 +50,7 @@ impl Default for Meter {
 
 impl Meter {
     /// Pays for sorting one value of the column, or returns `None` if it costs too much.
-    pub fn pay(&self, column: &SortColumn, text: Option<&[u8]>) -> Option<()> {
+    fn pay(&self, column: &SortColumn, text: Option<&[u8]>) -> Option<()> {
         let text = str::from_utf8(text.unwrap_or_default()).ok()?;
         self.allowance.spend(4 * Allowance::ITEM + text.len()).ok()?;
         let steps = column.ty.text_order().steps(&Value::Text(text.into()));

@@ -30,8 +30,6 @@ mod query;
 mod relations;
 mod scans;
 mod screen;
-mod seek;
-mod subset;
 mod targets;
 
 pub use aggregate::{Aggregate, AggregateFunction, Difference, Fold, Grouping, Part, ResultColumn};
@@ -49,8 +47,6 @@ pub use plan::{AccessPath, Index, Keys, Plan, Select, Term};
 pub use query::{HOW_TO_PAGE, KeyChoice, Query, QueryError, ReplicaMode, Shape, Window};
 pub use relations::{Link, MAX_RELATIONS, Related, RelationPlan, RowsPassed};
 pub use screen::Screen;
-pub use seek::Seek;
-pub use subset::{Subset, SubsetPlan};
 pub use sv_expr::{Filter, Origin, Params, RowMemo, SECOND_ROW, SelectId, Subqueries, junction, might_equal};
 pub use sv_model::EvalError;
 use sv_model::value;

@@ -236,37 +236,6 @@ impl Query {
         })))
     }
 
-    /// Parses the filter of a subset. The query returns only the primary key.
-    pub(crate) fn without_subqueries(
-        table: &Table,
-        filter: Option<&str>,
-        params: &BTreeMap<u32, String>,
-    ) -> Result<Query, QueryError> {
-        let key = table.primary_key.iter().filter_map(|slot| Some(table.column(*slot)?.name.clone()));
-        let (node, false) = narrowing::parse(filter, params)? else {
-            return Err(QueryError::about("where")(
-                "a subset cannot use now(): pass the time as a parameter".into(),
-            ));
-        };
-        Ok(Query(Arc::new(Parsed {
-            tables: vec![table.name.clone()],
-            reads_clock: false,
-            filter: node,
-            filter_bytes: filter_bytes(filter, params),
-            max_constant_bytes: None,
-            columns: Some(key.collect()),
-            replica: ReplicaMode::Default,
-            window: None,
-            aggregate: None,
-            hash: 0,
-            has_client_params: false,
-            permission: Permission::None,
-            narrowing: None,
-            lookup_columns: BTreeSet::new(),
-            relations: Vec::new(),
-        })))
-    }
-
     /// Every table that the query names, the outer one first. The engine must follow them all before it can
     /// plan.
     pub fn tables(&self) -> Vec<TableName> {

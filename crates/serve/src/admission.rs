@@ -28,9 +28,6 @@ pub struct Handle {
     pub salt: u32,
     /// [`Subscription::paths`]. The client's rows do not depend on it, but the order of its messages does.
     pub paths: u64,
-    /// The client holds only subsets, and has not asked for whole rows. An update can bring a row that it lacks into
-    /// one of them, so the protocol sends it every update as an insert.
-    pub takes_upserts: bool,
     /// The protocol makes and checks it. Here it is only passed on, for as long as the stream lasts.
     pub seal: Option<Seal>,
 }
@@ -77,7 +74,6 @@ impl Handle {
             table: subscription.plan().table.id,
             salt: 0,
             paths: subscription.paths(),
-            takes_upserts: false,
             seal: None,
         }
     }
@@ -134,8 +130,6 @@ impl Handle {
     /// This handle, salted to follow any of the same identity that the client has given up. Salts count
     /// up, so that clients with the same past share a cache and none goes round in a circle.
     pub fn after<const N: usize>(self, spent: [Option<Handle>; N]) -> Handle {
-        // A subset may turn the next handle into one that takes upserts.
-        let spent = spent.map(|it| it.map(|spent| Handle { takes_upserts: self.takes_upserts, ..spent }));
         let same = spent.iter().flatten().filter(|spent| spent.identity == self.identity);
         let mut next = Handle { salt: same.map(|spent| spent.salt).max().unwrap_or(self.salt), ..self };
         while spent.iter().any(|spent| next.is(*spent)) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_engine::{LATEST, SubsetRead};
+use sv_engine::LATEST;
 use sv_model::{ArrangementId, Cursor, Group, Key, Position, SourceHistory, Witness};
 use sv_ports::Tab;
 use sv_query::Charge;
@@ -78,14 +78,9 @@ impl Client {
         self.front.hearing.unless_let_go(self.front.pass(self.shared.identity.epoch, position)).await
     }
 
-    pub async fn first_sync(
-        &self,
-        at: Position,
-        after: Option<Cursor>,
-        subset: Option<SubsetRead>,
-    ) -> Result<SyncPage, Refusal> {
+    pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
         Box::pin(self.reach(if at == LATEST { self.head() } else { at })).await?;
-        let wanted = Box::new(PageWanted { tab: self.tab.clone(), user: self.user, at, after, subset });
+        let wanted = Box::new(PageWanted { tab: self.tab.clone(), user: self.user, at, after });
         self.answer(&mut self.ask(|reply| Request::FirstSync(wanted, reply))).await
     }
 
@@ -97,7 +92,7 @@ impl Client {
 
     /// Whether that first sync is also one quick page, as when tallies have its rows.
     pub async fn sums_quickly(&self) -> bool {
-        let page = timeout(QUICK_SYNC, self.first_sync(self.head(), None, None));
+        let page = timeout(QUICK_SYNC, self.first_sync(self.head(), None));
         self.may_sum_again() && matches!(page.await, Ok(Ok(page)) if page.more.is_none())
     }
 
@@ -106,7 +101,7 @@ impl Client {
     pub async fn try_start(&self) -> Result<(), Refusal> {
         let group = Group { arrangement: ArrangementId(u64::MAX), key: Key::default() };
         let end = Cursor { position: self.head(), group, primary_key: Key::default() };
-        self.first_sync(end.position, Some(end), None).await.map(drop)
+        self.first_sync(end.position, Some(end)).await.map(drop)
     }
 
     pub fn ask<T>(&self, request: impl FnOnce(Reply<T>) -> Request) -> Answer<T> {

@@ -42,9 +42,6 @@ pub struct Config {
     pub resume_grace: Duration,
     /// So is one that missed less than this, plus several times its rows. Any other may be told to refetch.
     pub resume_bytes: usize,
-    /// How far back the stream of a client starts, if its first request is for a subset, and it has had
-    /// a 409 before.
-    pub subset_rewind: Duration,
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
     /// while the store hears nothing either, and this much longer.
     pub silence: Duration,
@@ -79,7 +76,6 @@ impl Default for Config {
             retention: Duration::from_secs(24 * 3600),
             resume_grace: Duration::from_secs(30),
             resume_bytes: 8 << 20,
-            subset_rewind: Duration::from_secs(10),
             spares: true,
             silence: Duration::from_secs(6),
             tuning,

@@ -92,7 +92,7 @@ impl Front {
         ingest: Arc<dyn Ingest>,
     ) -> Front {
         Front {
-            commits: Mutex::new(Commits::new(config.subset_rewind.max(config.lease).max(PROMISED_DELAY))),
+            commits: Mutex::new(Commits::new(config.lease.max(PROMISED_DELAY))),
             held_pages: HeldPages::new(config.buffer_bytes),
             recent: RecentFrontiers::new(config.resume_grace),
             hearing: Hearing::new(config.silence),

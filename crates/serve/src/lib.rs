@@ -61,9 +61,6 @@ mod snapshot;
 mod source_snapshots;
 mod state;
 mod subscription;
-mod subset;
-mod subset_detour;
-mod subset_paths;
 mod tail;
 mod tail_writer;
 mod timeline;
@@ -90,7 +87,6 @@ pub use scans::ScanPolicy;
 pub use serve::{Serve, Status};
 pub use snapshot::Snapshot;
 pub use subscription::Subscription;
-pub use subset::SubsetReader;
 pub use sv_engine::{
     Candidate, Encoding, Event, Identity, LATEST, Operation, Pace, Relation, Share, Threads, Tuning,
 };

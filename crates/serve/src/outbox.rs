@@ -15,7 +15,7 @@ use crate::lane::Frontier;
 /// An edge that is this many commits behind is cut loose.
 const MOST_COMMITS: usize = 1 << 18;
 
-/// A relay's number for a subscription or a subset that its edge has taken. It is never used again in the session.
+/// A relay's number for a subscription that its edge has taken. It is never used again in the session.
 pub(crate) type Key = u64;
 
 /// A stretch of the log without its rows.

@@ -6,25 +6,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use sv_model::{Catalog, ColumnId, Epoch, Position, SourceHistory};
+use sv_model::{Catalog, ColumnId, Epoch, SourceHistory};
 use sv_ports::{IngestError, Outage};
 use sv_query::{
     CollationChoice, Collations, Digest, HOW_TO_PAGE, KeyChoice, Params, Plan, Query, QueryError, Shape,
-    Subset, SubsetPlan,
 };
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use crate::client::Client;
 use crate::collations::CollationCache;
 use crate::front::PATIENCE;
 use crate::node::Node;
 use crate::refusal::Refusal;
 use crate::shared::Shared;
 use crate::state::State;
-use crate::subset::SubsetReader;
-use crate::subset_paths::{MOST_ARRANGEMENTS, SubsetPaths};
 
 const SHORT_FILTER_BYTES: usize = 1024;
 const CONCURRENT_LONG_FILTERS: usize = 2;
@@ -76,7 +72,6 @@ pub(crate) struct Planner {
     /// Each shape that is being planned has a clone.
     under_way: Arc<()>,
     long_filters: Arc<Semaphore>,
-    subset_paths: SubsetPaths,
     collations: Arc<CollationCache>,
 }
 
@@ -87,7 +82,6 @@ impl Planner {
             node,
             under_way: Arc::default(),
             long_filters: Arc::new(Semaphore::new(CONCURRENT_LONG_FILTERS)),
-            subset_paths: SubsetPaths::default(),
             collations,
         }
     }
@@ -160,60 +154,6 @@ impl Planner {
             is_current.then(|| state.subscribe(name, query, plan, params)).transpose()
         };
         self.node.with_state(subscribe).await
-    }
-
-    /// Plans a subset of the client's shape, and chooses between the shape's access paths and the subset's own.
-    pub async fn plan_subset(
-        &self,
-        shape: &Shape,
-        client: &Client,
-        subset: &Subset,
-        at: Option<Position>,
-    ) -> Result<SubsetReader, Refusal> {
-        if shape.window.is_some() {
-            let message = "a window has no subsets: leave out the shape's `order_by` and `limit`";
-            return Err(Refusal::invalid("subset", message));
-        }
-        let mut on_shape = None;
-        for (keys, most) in MOST_ARRANGEMENTS {
-            let plan = self.bind_subset(client, subset, keys).await?;
-            if !self.subset_paths.prefers_own(&self.node, shape, client, &plan).await {
-                return Ok(SubsetReader::new(client.clone(), plan, Position::default()));
-            } else if let Some(start) = self.subset_paths.arrange(&self.node, client, &plan, most).await? {
-                return Ok(match at.is_none_or(|at| start <= at) {
-                    true => SubsetReader::new(client.clone(), plan.on_own_paths(), start),
-                    false => SubsetReader::new(client.clone(), plan, Position::default()),
-                });
-            }
-            on_shape = Some(plan);
-        }
-        Ok(SubsetReader::new(client.clone(), on_shape.expect("it has been planned"), Position::default()))
-    }
-
-    pub async fn bind_subset(
-        &self,
-        client: &Client,
-        subset: &Subset,
-        keys: KeyChoice,
-    ) -> Result<SubsetPlan, Refusal> {
-        let sql = subset.filter.iter().chain(&subset.order_by).chain(subset.params.values());
-        let filter_bytes = sql.map(String::len).sum();
-        for _ in 0..ATTEMPTS {
-            let catalog = {
-                let state = self.node.state.read();
-                client.shared.is_open()?;
-                state.engine.catalog().clone()
-            };
-            let (subset, shape, against) = (subset.clone(), client.shared.plan.clone(), catalog.clone());
-            let history = client.history();
-            let bind = move |collations: &Collations| subset.plan(&shape, keys, &against, collations);
-            let plan = self.bind(filter_bytes, history, bind).await?;
-            if self.has_columns(history.epoch, &catalog, plan.used_columns().collect()).await? {
-                self.node.state.write().columns_to_renew.extend(plan.used_columns());
-                return Ok(plan);
-            }
-        }
-        Err(Refusal::overtaken())
     }
 
     /// Whether the columns are in the log as of this catalog, and will stay there. Otherwise it is worth planning again.

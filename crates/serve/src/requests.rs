@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use sv_engine::{Event, Progress, SubsetRead};
+use sv_engine::{Event, Progress};
 use sv_model::{Cursor, Position, Row};
 use sv_ports::Tab;
 use tokio::sync::{Notify, oneshot};
@@ -45,7 +45,6 @@ pub(crate) struct PageWanted {
     pub user: u32,
     pub at: Position,
     pub after: Option<Cursor>,
-    pub subset: Option<SubsetRead>,
 }
 
 /// A queue that one task takes whole. It is bounded by the clients, each of which waits for its answer.

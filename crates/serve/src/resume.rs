@@ -128,7 +128,7 @@ fn estimate(page: &Chunk, head: Position) -> u64 {
 async fn weigh_rows(client: &Client, at: Position, limit: u64) -> Option<u64> {
     let (mut weight, mut after) = (0, None);
     loop {
-        let page = timeout(PAGE_PATIENCE, client.first_sync(at, after, None)).await.ok()?.ok()?;
+        let page = timeout(PAGE_PATIENCE, client.first_sync(at, after)).await.ok()?.ok()?;
         weight += page.rows.iter().map(weight_of_row).sum::<u64>();
         after = page.more;
         if after.is_none() || weight >= limit {

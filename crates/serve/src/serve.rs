@@ -8,7 +8,7 @@ use futures::FutureExt;
 use sv_engine::TICK;
 use sv_model::{Catalog, Epoch, Incarnation, Position};
 use sv_ports::{Ingest, Log, Relays, Store};
-use sv_query::{Shape, Subset};
+use sv_query::Shape;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -26,7 +26,6 @@ use crate::registry::name_of;
 use crate::shared::Shared;
 use crate::source_snapshots::SourceSnapshots;
 use crate::subscription::Subscription;
-use crate::subset::SubsetReader;
 use crate::wire::Paths;
 use crate::{driver, hearing};
 
@@ -121,10 +120,6 @@ impl Serve {
 
     fn node(&self) -> Option<&Node> {
         if let Source::Engine(node, _) = &self.source { Some(node) } else { None }
-    }
-
-    pub(crate) fn planner(&self) -> Option<&Planner> {
-        if let Source::Engine(_, planner) = &self.source { Some(planner) } else { None }
     }
 
     /// Fails with the reason while the node is starting, is cut off from the log, or is catching up after either.
@@ -354,24 +349,6 @@ impl Serve {
                 planner.subscribe_on(paths, name, shape).await
             }
         }
-    }
-
-    /// Plans a subset of the shape, whose subscription this is. It may begin an arrangement. If the subset must be read
-    /// `at` a position, it uses none that began later.
-    pub async fn plan_subset(
-        &self,
-        shape: &Shape,
-        subscription: &Subscription,
-        subset: &Subset,
-        at: Option<Position>,
-    ) -> Result<SubsetReader, Refusal> {
-        let plan = async {
-            match &self.source {
-                Source::Engine(_, planner) => planner.plan_subset(shape, &subscription.0, subset, at).await,
-                Source::Edge(edge) => edge.plan_subset(shape, &subscription.0, subset, at).await,
-            }
-        };
-        self.front.hearing.unless_let_go(plan).await
     }
 
     /// Finds or makes the shape's subscription on other access paths than these, which have a group that is too large.

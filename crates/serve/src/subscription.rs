@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use sv_engine::{Identity, TICK};
+use sv_engine::Identity;
 use sv_model::{Cursor, Incarnation, Position, SourceHistory, Witness, planted};
 use sv_ports::Tab;
 use sv_query::{Plan, Shape};
-use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::commits::Commits;
@@ -48,25 +46,6 @@ impl Subscription {
 
     pub(crate) fn history_start(&self) -> Option<Position> {
         self.0.shared.history_start(&self.0.front.catalog())
-    }
-
-    /// Where the node was at least `age` ago, or where the subscription's history begins if that is later. It is
-    /// `None` if the node has started since then, and cannot tell.
-    fn position_ago(&self, age: Duration) -> Option<Position> {
-        let floor = self.history_start()?.max(self.identity().since);
-        let position = self.0.front.commits.lock().timeline.position_ago(age, floor);
-        position.filter(|_| self.0.shared.is_open().is_ok())
-    }
-
-    /// Where the node was at least `age` ago, once it has followed the log for long enough to tell.
-    pub async fn await_position_ago(&self, age: Duration) -> Result<Position, Refusal> {
-        loop {
-            if let Some(position) = self.position_ago(age) {
-                return Ok(position);
-            }
-            self.0.shared.is_open().map_err(|_| Refusal::overtaken())?;
-            sleep(TICK).await;
-        }
     }
 
     /// The position of the revision of statistics that chose its access paths.
@@ -135,11 +114,6 @@ impl Subscription {
         }
     }
 
-    /// Transactions that a position includes. A tick's worth may be missing, and all are if the position is old.
-    pub fn snapshot_at(&self, position: Position) -> Option<Snapshot> {
-        self.snapshot_in(&self.0.front.commits.lock(), position)
-    }
-
     fn snapshot_in(&self, commits: &Commits, position: Position) -> Option<Snapshot> {
         let current = Some(&commits.committed).filter(|committed| committed.newest <= position);
         let committed = current.or_else(|| commits.timeline.committed_by(position))?;
@@ -171,7 +145,7 @@ impl Subscription {
     /// from `after`, which it treats as untrusted. A page may be empty and still have `more`. The first may be asked
     /// for at [`LATEST`](sv_engine::LATEST), which is the head or later.
     pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
-        self.0.first_sync(at, after, None).await
+        self.0.first_sync(at, after).await
     }
 
     /// Loads its views, so that what they cost can be charged. A feed would load them in a

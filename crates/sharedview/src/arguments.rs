@@ -265,12 +265,6 @@ pub struct HttpArguments {
     /// How long a client may take over one page of a first sync.
     #[arg(long, env = "SHAREDVIEW_PAGE_TIMEOUT", value_name = "TIME", default_value = "2m", value_parser = period)]
     pub page_timeout: Duration,
-    /// Answer the subsets of Electric's on-demand and progressive modes, although its client can then miss changes.
-    #[arg(long, env = "SHAREDVIEW_ELECTRIC_SUBSETS", value_parser = BoolishValueParser::new())]
-    pub electric_subsets: bool,
-    /// How far back a client's stream starts, if its first request is for a subset and it has had a 409 before.
-    #[arg(long, env = "SHAREDVIEW_SUBSET_REWIND", value_name = "TIME", default_value = "10s", value_parser = period)]
-    pub subset_rewind: Duration,
     /// How long the node goes on serving after SIGTERM, so that a load balancer can notice its failing health check.
     #[arg(long, env = "SHAREDVIEW_DRAIN_NOTICE", value_name = "TIME", default_value = "1s")]
     #[arg(value_parser = duration)]

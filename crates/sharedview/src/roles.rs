@@ -125,7 +125,6 @@ pub fn serve_config(
         linger: limits.linger,
         resume_grace: limits.resume_grace,
         resume_bytes: limits.resume_bytes,
-        subset_rewind: http.subset_rewind,
         // This is longer than the HTTP lease, so that a stalled client is disconnected before its views are
         // trimmed.
         lease: http.lease * 3 / 2,

@@ -139,8 +139,6 @@ fn http_config(
         max_connections: limits.max_connections.map_or(room, |wanted| wanted.min(room)),
         anonymous_bytes: limits.anonymous_bytes,
         page_timeout: http.page_timeout,
-        electric_subsets: http.electric_subsets,
-        subset_rewind: http.subset_rewind,
         offset_ages_file: data_dir.join("offset-ages.json"),
         first_sync_bytes: limits.first_sync_bytes,
         page_bytes: limits.page_bytes,

@@ -31,7 +31,6 @@ use crate::plan::SharedPlan;
 use crate::progress::{Progress, Span};
 use crate::reads::Answer;
 use crate::shared::Shared;
-use crate::subset::SubsetRead;
 use crate::window::stage::WindowStage;
 use crate::worker::Worker;
 
@@ -50,7 +49,6 @@ pub struct Place {
     pub at: Position,
     /// Where the page before it ended.
     pub after: Option<Cursor>,
-    pub subset: Option<SubsetRead>,
 }
 
 /// The rows of such a page, and where it ends if there may be another.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use sv_model::{Cursor, Group, Item, Position, Row, Want};
+use sv_model::{Cursor, Group, Item, Position, Row};
 use sv_query::EvalError;
 
 use super::sum::Sum;
@@ -16,7 +16,6 @@ use crate::probe::{Memo, Reader};
 use crate::reads::Answer;
 use crate::scan::Scan;
 use crate::shared::Shared;
-use crate::subset::{SubsetRead, cursor_after};
 use crate::tallies::counts;
 use crate::worker::Worker;
 
@@ -41,8 +40,6 @@ struct Reading {
     answer: Option<(Answer, usize)>,
     /// The work of filtering those.
     work: usize,
-    /// In a seek, the place after the last row of the last page that was filtered.
-    sought: Option<Cursor>,
     rows: Vec<Row>,
     bytes: usize,
 }
@@ -108,7 +105,6 @@ impl RowsOpening {
                     memo: Memo::default(),
                     answer: None,
                     work: 0,
-                    sought: None,
                     rows: Vec::new(),
                     bytes: 0,
                 })
@@ -125,13 +121,7 @@ impl RowsOpening {
         };
         let is_late = worker.now - reading.began > time;
         let is_costly = |work| shared.tuning.costly_page.is_exceeded_by(work);
-        let more = match reading.filter(
-            reader,
-            (place.subset.as_ref(), self.sum.as_deref_mut()),
-            at,
-            bytes,
-            budget,
-        )? {
+        let more = match reading.filter(reader, self.sum.as_deref_mut(), at, bytes, budget)? {
             // Otherwise it could take minutes over one of the store's pages, perhaps for a client that has gone.
             Filtered::Part(Some(cursor)) if is_costly(reading.work) && is_late => Some(cursor),
             Filtered::Part(_) if is_costly(reading.work) => {
@@ -144,11 +134,9 @@ impl RowsOpening {
             }
             Filtered::Enough(cursor) => Some(cursor),
             Filtered::All if reading.scan.is_finished() => None,
-            Filtered::All if is_late && let Some(cursor) = reading.resume_point() => Some(cursor),
+            Filtered::All if is_late && let Some(cursor) = reading.scan.resume_point() => Some(cursor),
             Filtered::All => {
-                // A subset may have access paths of its own, which reach hidden rows.
-                let filter =
-                    reader.plan.outer().narrowing_filter(reader.params).filter(|_| place.subset.is_none());
+                let filter = reader.plan.outer().narrowing_filter(reader.params);
                 worker.read_next_with(shared, place.asker, &reading.scan, filter.map(Into::into));
                 return Ok(None);
             }
@@ -165,23 +153,17 @@ impl RowsOpening {
         place: &Place,
         budget: &mut Budget,
     ) -> Result<Option<Scan>, EvalError> {
-        let (at, subset, memo) = (place.at, place.subset.as_ref(), &mut Memo::default());
+        let (at, memo) = (place.at, &mut Memo::default());
         let reader = worker.reader(shared, place.subscription).expect("the subscription exists");
-        let mut listing = match (self.listing.take(), subset.filter(|it| it.plan.uses_own_paths())) {
-            (Some(listing), _) => listing,
-            (None, None) => match Sum::new(reader, place.after.is_none() && !self.shuns_tallies) {
+        let mut listing = match self.listing.take() {
+            Some(listing) => listing,
+            None => match Sum::new(reader, place.after.is_none() && !self.shuns_tallies) {
                 Some(sum) => self.sum.insert(sum).list(shared, (reader, place), memo, budget)?,
                 None => Listing::of(reader, at, memo)?,
             },
-            (None, Some(subset)) => {
-                let mut listing = Listing::new(at);
-                subset.plan.own_groups().for_each(|group| listing.add(group));
-                listing
-            }
         };
         let is_wanted = |group: &Group| {
             !shared.empty.is_empty_from(group, at)
-                && subset.is_none_or(|it| it.may_match(reader, group))
                 && self.sum.as_ref().is_none_or(|sum| sum.may_read(reader, &group.key, at))
         };
         let Some(groups) = listing.run_for(reader, memo, is_wanted, budget)? else {
@@ -192,64 +174,39 @@ impl RowsOpening {
             Some(sum) => sum.choose(shared, (reader, place), groups, budget)?,
             None => groups,
         };
-        Ok(Some(match subset.and_then(|subset| Some((subset, subset.plan.seek()?))) {
-            Some((subset, seek)) => {
-                subset.ordered_scan(seek, groups, (at, place.after.as_ref()), &shared.tuning)?
-            }
-            None => {
-                let window = shared.tuning.first_groups.cap(groups.len());
-                Scan::new(groups, at, place.after.clone(), window)
-            }
-        }))
+        let window = shared.tuning.first_groups.cap(groups.len());
+        Ok(Some(Scan::new(groups, at, place.after.clone(), window)))
     }
 }
 
 impl Reading {
-    /// Where another page could take over. A seek can say that only once it has found a row.
-    fn resume_point(&self) -> Option<Cursor> {
-        match self.scan.want() {
-            Want::Ordered { .. } => self.sought.clone(),
-            _ => self.scan.resume_point(),
-        }
-    }
-
     fn filter(
         &mut self,
         reader: Reader<'_>,
-        (subset, mut sum): (Option<&SubsetRead>, Option<&mut Sum>),
+        mut sum: Option<&mut Sum>,
         at: Position,
         limit: usize,
         budget: &mut Budget,
     ) -> Result<Filtered, EvalError> {
         let Some((Answer { asked, page }, done)) = &mut self.answer else { return Ok(Filtered::All) };
-        let seek = subset.and_then(|subset| subset.plan.seek());
         let cursor = |item: &Item| {
             let (group, row) = (&asked[item.group as usize], item.new.as_ref().expect("it is a row"));
             let primary_key = reader.plan.plan.table.primary_key_of(row);
-            seek.map_or_else(
-                || Cursor { position: at, group: group.clone(), primary_key },
-                |seek| cursor_after(seek, at, group, row),
-            )
+            Cursor { position: at, group: group.clone(), primary_key }
         };
         for item in &page.items[*done..] {
             if budget.is_spent() {
                 return Ok(Filtered::Part(page.items[..*done].last().map(cursor)));
             }
-            let previous = page.items[..*done].last().and_then(|item| item.new.as_ref());
             *done += 1;
             let (group, row) =
                 (&asked[item.group as usize], item.new.as_ref().expect("a page of rows has only rows"));
             let probe = reader.at(at, &mut self.memo);
-            let is_sent = match subset {
-                Some(subset) => subset.sends(probe, (group, row), (&reader.plan.plan.table, previous)),
-                None if sum.as_ref().is_some_and(|it| it.has_tallies()) => {
-                    counts(reader.plan, reader.params, row, budget)
-                }
-                None => probe.includes(row).and_then(|is_in| Ok(is_in && probe.sends_under(group, row)?)),
+            let is_sent = match sum.as_ref().is_some_and(|it| it.has_tallies()) {
+                true => counts(reader.plan, reader.params, row, budget),
+                false => probe.includes(row).and_then(|is_in| Ok(is_in && probe.sends_under(group, row)?)),
             };
-            let work = reader.plan.cost(1, row.encoded().len())
-                + subset.map_or(0, |subset| subset.cost(row))
-                + self.memo.take_steps() / 2;
+            let work = reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2;
             budget.charge(work);
             self.work += work;
             sum.iter_mut().for_each(|sum| sum.note(reader, &group.key));
@@ -262,16 +219,10 @@ impl Reading {
                     self.rows.push(row.clone());
                     self.bytes += row.encoded().len();
                 }
-                if self.bytes >= limit || subset.is_some_and(|subset| self.rows.len() as u64 >= subset.wanted)
-                {
+                if self.bytes >= limit {
                     return Ok(Filtered::Enough(cursor(item)));
                 }
             }
-        }
-        if seek.is_some()
-            && let Some(last) = page.items.last()
-        {
-            self.sought = Some(cursor(last));
         }
         self.scan.advance(asked, page, &reader.plan.tuning);
         (self.answer, self.work) = (None, 0);

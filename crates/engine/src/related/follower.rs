@@ -340,13 +340,7 @@ impl Follower {
                 if !opening.has_all_rows && opening.rows.len() < OPENING_ROWS {
                     if !std::mem::replace(&mut self.is_asking, true) {
                         let (at, after) = (self.at, opening.after.take());
-                        common.inputs.push(Input::FirstSync {
-                            request,
-                            subscription,
-                            at,
-                            after,
-                            subset: None,
-                        });
+                        common.inputs.push(Input::FirstSync { request, subscription, at, after });
                     }
                     return Ok((Turn::Waiting, None));
                 }

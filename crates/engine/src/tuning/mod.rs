@@ -256,8 +256,6 @@ tuning! {
         fewest_groups: fixed(64) >= 1,
         /// Small pages double up to this size, so that a long read is not all round trips.
         grown_page_bytes: fixed(64 << 10) >= 0 or to gain 1024,
-        /// A subset's ordered read asks for no more rows than this at first, in case the filter passes them all.
-        first_subset_rows: fixed(4096) >= 1,
         /// A first sync or a catch-up whose holds have expired this many times is refused.
         attempts: fixed(3) >= 1,
 

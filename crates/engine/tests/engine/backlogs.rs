@@ -111,7 +111,6 @@ fn so_may_the_first_sync_of_a_window() {
         subscription,
         at: node.engine.mark().frontier(),
         after: None,
-        subset: None,
     });
     assert!(matches!(answer, Effect::Synced { rows, .. } if rows.len() == 1));
 }
@@ -122,7 +121,7 @@ fn a_stalled_reader_begins_again_if_a_view_was_dropped_though_the_others_have_th
     commit(&mut node, [put(0, 0, 1, 0), put(1, 0, 1, 1), put(2, 0, 1, 7)]);
     let subscription = node.subscribe("tasks", &VISIBLE.replace('?', "7"));
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     for _ in 0..2 {
         node.work_until_idle();
         node.answer(0);

@@ -133,7 +133,7 @@ fn a_view_is_read_at_a_move_s_priority_only_once_a_live_client_needs_it() {
     };
     let subscription = node.subscribe("tasks", &visible(7));
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.work_until_idle();
     assert_eq!(priorities(&node), [Priority::Resume]);
     node.answer(0);
@@ -470,7 +470,7 @@ fn a_locked_table_of_related_rows_holds_up_only_the_lists_that_include_it() {
         let subscription =
             node.subscribe_to(&Shape { relations, ..shape("tasks", &format!("project = {project}")) });
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
         subscription
     });

@@ -32,7 +32,7 @@ fn turns_to_share_projects(teams: i64, tasks_each: i64, differ: bool) -> usize {
     for user in 0..USERS {
         let subscription = node.subscribe("tasks", &VISIBLE.replace('?', &user.to_string()));
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
     }
     (node.turns, node.effects) = Default::default();
@@ -71,7 +71,7 @@ fn a_costly_first_sync_does_not_keep_the_others_of_its_plan_waiting() {
         let subscription =
             node.subscribe("tasks", &format!("project = {project} AND assignee > ANY ('{{{list}}}')"));
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         request
     });
     node.work_until_idle();
@@ -95,7 +95,7 @@ fn a_costly_page_ends_in_time_although_the_store_gave_all_its_rows_at_once() {
     let (at, mut next, mut found) = (node.engine.mark().frontier(), Some(None), Vec::new());
     while let Some(after) = next {
         let (request, began) = (node.new_request(), node.now);
-        node.step(Input::FirstSync { request, subscription, at, after, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after });
         next = loop {
             node.now += Duration::from_millis(100);
             if node.reads.is_empty() {
@@ -127,7 +127,7 @@ fn a_subquery_that_is_costly_on_each_of_many_rows_fails_and_does_not_stop_the_en
     let projects = format!("SELECT project FROM team_projects WHERE team = 0 AND id > ANY ('{{{long}}}')");
     let subscription = node.subscribe("tasks", &format!("project IN ({projects})"));
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     let too_much = Reason::FilterFailed(TOO_MUCH_WORK);
     assert!(matches!(node.effects.pop(), Some(Effect::Refused { reason, .. }) if reason == too_much));
@@ -146,7 +146,7 @@ fn turns_to_share_projects_under_three_levels(teams: i64) -> usize {
     for user in 0..USERS {
         let subscription = node.subscribe("tasks", &format!("{colleagues} AND assignee <> {}", -1 - user));
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
     }
     node.turns = 0;
@@ -180,7 +180,7 @@ fn tasks_under_large_settings(filter: &str) -> Result<usize, Reason> {
     node.follow_all();
     let subscription = node.subscribe("tasks", filter);
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     match node.effects.pop() {
         Some(Effect::Refused { reason, .. }) => Err(reason),
@@ -232,7 +232,7 @@ fn turns_to_look_for_second_rows(members: i64) -> usize {
     let subscription =
         node.subscribe("tasks", "(SELECT team FROM members WHERE member = tasks.assignee) = 0");
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     assert!(matches!(node.effects.pop(), Some(Effect::Synced { rows, .. }) if rows.len() as i64 == members));
     node.turns

@@ -1,19 +1,19 @@
-//! Windows and subsets over a text that has too many runs to be ordered, and so comes first in every page.
+//! Windows over a text that has too many runs to be ordered, and so comes first in every page.
 
 use std::sync::Arc;
 
-use sv_engine::{Effect, Input, Limits, ReadRequest, SubsetRead};
+use sv_engine::{Effect, Input, Limits, ReadRequest};
 use sv_fixtures::ordered::{collate, many_runs, slow_over_runs};
 use sv_model::collation::CollationId;
 use sv_model::{Change, Collation, Row, TableId};
-use sv_query::{CollationChoice, Collations, KeyChoice, KnownCollation, Query, Subset};
+use sv_query::{CollationChoice, Collations, KnownCollation, Query};
 
 use crate::database::{Database, shape};
 use crate::node::{LIMITS, Node};
 use crate::stories::TABLES;
 
 /// How many rows a first sync gets, of tasks with these texts. It is `None` if it fails or is refused.
-fn count(texts: &[&str], filter: &str, subset: Option<(&str, u64)>) -> Option<usize> {
+fn count(texts: &[&str], filter: &str) -> Option<usize> {
     let (mut database, collation) = (Database::new(&TABLES), Collation::libc("en_US.UTF-8"));
     let tasks = Arc::make_mut(Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(0)).unwrap());
     let column = &mut tasks.columns[2];
@@ -32,22 +32,13 @@ fn count(texts: &[&str], filter: &str, subset: Option<(&str, u64)>) -> Option<us
     let (collations, catalog) = (Collations::new(Arc::new(known.into())), node.database.catalog.clone());
     let query = Query::parse(&shape("tasks", filter)).unwrap();
     let (plan, params) = query.plan(&catalog, &collations).unwrap();
-    let subset = subset.map(|(filter, wanted)| {
-        let subset = Subset {
-            filter: Some(filter.into()),
-            order_by: Some("assignee".into()),
-            limit: Some(10),
-            ..Subset::default()
-        };
-        SubsetRead { plan: subset.plan(&plan, KeyChoice::Any, &catalog, &collations).unwrap().into(), wanted }
-    });
     node.step(Input::Subscribe { query: query.hash(), plan: plan.into(), params });
     let Some(Effect::Subscribed { subscription, .. }) = node.effects.pop() else { unreachable!() };
 
     let (at, mut after, mut count) = (node.engine.mark().frontier(), None, 0);
     loop {
         let request = node.new_request();
-        node.step(Input::FirstSync { request, subscription, at, after, subset: subset.clone() });
+        node.step(Input::FirstSync { request, subscription, at, after });
         node.work_until_idle();
         while !node.reads.is_empty() {
             let (read, request) = node.reads.remove(0);
@@ -80,14 +71,5 @@ fn check(read: impl Fn(&[&str], &str) -> Option<usize>) {
 
 #[test]
 fn a_window_skips_no_row() {
-    check(|texts, filter| {
-        count(texts, &format!("project = 1 AND {filter} ORDER BY assignee LIMIT 10"), None)
-    });
-}
-
-#[test]
-fn nor_does_a_subset_in_one_page_or_in_many() {
-    for wanted in [1, 10] {
-        check(|texts, filter| count(texts, "project = 1", Some((filter, wanted))));
-    }
+    check(|texts, filter| count(texts, &format!("project = 1 AND {filter} ORDER BY assignee LIMIT 10")));
 }

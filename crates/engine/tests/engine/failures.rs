@@ -23,7 +23,7 @@ impl Client {
     fn sync(node: &mut Node, filter: &str) -> Client {
         let subscription = node.subscribe("tasks", filter);
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         let mut client = Client { subscription, ids: Some(BTreeSet::new()) };
         client.listen(node);
         client.catch_up(node, at);

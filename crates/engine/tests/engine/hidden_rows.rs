@@ -135,7 +135,7 @@ fn the_later_pages_of_a_first_sync_do_not_read_the_hidden_rows_again() {
     let more = |it: Effect| if let Effect::Synced { more, .. } = it { more } else { None };
     let (request, after) = (node.new_request(), node.effects.drain(..).find_map(more));
     assert!(after.is_some());
-    node.step(Input::FirstSync { request, subscription, at, after, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after });
     node.settle();
     assert!(answer(node).is_ok_and(|rows| rows > 0) && reads_of_rows(node) == 1);
 }
@@ -161,7 +161,7 @@ fn a_restart_ends_a_read_of_hidden_rows() {
     let subscription = open_liked(node, "id = 200");
     commit(node, comments(MANY, 200, |_| 0));
     let (request, at) = (node.new_request(), node.database.position);
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.work_until_idle();
     while node.reads[0].1.after.is_none() {
         node.answer(0);
@@ -227,7 +227,7 @@ fn a_live_query_may_take_longer_than_a_lease_to_pass_its_hidden_rows() {
     node.step(Input::Unsubscribe(earlier));
     let (request, at, began) = (node.new_request(), node.database.position, node.now);
     node.effects.clear();
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.work_until_idle();
     let mut written = 0;
     while !node.reads.is_empty() {

@@ -41,7 +41,7 @@ fn no_turn_lists_all_the_groups_and_they_are_those_of_the_position_that_is_read(
         node.effects.clear();
         node.step(match resumes {
             true => Input::CatchUp { request, subscription, from: Progress::Through(before) },
-            false => Input::FirstSync { request, subscription, at, after: None, subset: None },
+            false => Input::FirstSync { request, subscription, at, after: None },
         });
         // The turns are counted from when the view is loaded. The team's projects then change in each.
         let mut turns = 0;

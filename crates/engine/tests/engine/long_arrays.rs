@@ -38,7 +38,7 @@ impl Team {
 fn follow(node: &mut Node, filter: &str) -> SubscriptionId {
     let subscription = node.subscribe("teams", filter);
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     subscription
 }

@@ -89,7 +89,7 @@ impl Window {
         node.step(Input::Subscribe { query: query.hash(), plan: plan.into(), params });
         let Some(Effect::Subscribed { subscription, .. }) = node.effects.pop() else { unreachable!() };
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
     }
 
@@ -353,7 +353,7 @@ fn related_rows_are_sorted_in_turns_in_one_large_group_or_in_many_small_ones() {
         let Some(Effect::Subscribed { subscription, .. }) = node.effects.pop() else { unreachable!() };
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
         node.effects.clear();
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         window.commit(BTreeMap::new());
         let is_answer = |it: &Effect| matches!(it, Effect::Synced { rows, .. } if rows.len() >= 4);
         assert!(window.node.effects.iter().any(is_answer));

@@ -31,7 +31,6 @@ mod sharing;
 mod slow_reads;
 mod stories;
 mod storms;
-mod subsets;
 mod summaries;
 mod tallies;
 mod threads;

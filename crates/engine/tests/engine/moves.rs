@@ -23,7 +23,7 @@ pub fn node_with(writes: impl Iterator<Item = Write>) -> Node {
 pub fn follow(node: &mut Node, filter: &str) -> SubscriptionId {
     let subscription = node.subscribe("tasks", filter);
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     (node.turns, node.effects) = Default::default();
     subscription

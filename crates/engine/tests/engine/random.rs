@@ -459,7 +459,7 @@ impl Run {
         assert_eq!(tail.is_some(), position.is_some());
         let input = match (client, tail.as_ref().zip(position)) {
             (Client::Syncing { at, after, .. }, _) => {
-                Input::FirstSync { request, subscription: *id, at: *at, after: after.clone(), subset: None }
+                Input::FirstSync { request, subscription: *id, at: *at, after: after.clone() }
             }
             (Client::Following { progress, .. }, Some(((since, _, events), position)))
                 if *since <= progress.complete() =>
@@ -877,8 +877,8 @@ fn every_state_is_right_on_both_sides_of_every_threshold() {
         _ => Run::new(seed, seed % 2 == 1),
     });
     println!("seeds that reached each threshold: {reached:?}");
-    // The first needs a cohort of three parts with the same groups. The rest need subsets, arrays or a collation.
-    let others = ["spare_groups", "first_subset_rows", "long_row_bytes", "many_candidates", "sorting_work"];
+    // The first needs a cohort of three parts with the same groups. The rest need arrays or a collation.
+    let others = ["spare_groups", "long_row_bytes", "many_candidates", "sorting_work"];
     let others = [&others[..], &OF_OWN_ROWS, &OF_RELATIONS].concat();
     let unreached = reached
         .into_iter()

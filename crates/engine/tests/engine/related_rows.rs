@@ -69,7 +69,7 @@ pub fn refusal(node: &Node) -> Option<Reason> {
 pub fn first_sync(node: &mut Node, subscription: SubscriptionId) {
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
     node.effects.clear();
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
 }
 

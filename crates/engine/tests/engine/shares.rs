@@ -74,7 +74,7 @@ fn begin_first_syncs(node: &mut Node, user: u32, count: u32) -> Vec<RequestId> {
         let subscription = node.subscribe("tasks", &format!("project = 9 AND id <> -{user}{number}"));
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
         node.step(Input::ForUser(subscription, user));
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         request
     };
     let requests = (0..count).map(begin).collect();

@@ -35,7 +35,7 @@ fn transcripts(shapes: &[Shape]) -> Vec<Vec<String>> {
         node.step(Input::Subscribe { query: query.hash(), plan: plan.into(), params });
         let Some(Effect::Subscribed { subscription, .. }) = node.effects.pop() else { unreachable!() };
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
         subscription
     }));

@@ -190,7 +190,7 @@ impl Story {
             self.subscriptions.insert(name.clone(), subscription);
             if follows {
                 let (request, at) = (self.node.new_request(), self.node.engine.mark().frontier());
-                self.node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+                self.node.step(Input::FirstSync { request, subscription, at, after: None });
                 self.node.settle();
                 self.node.effects.clear();
                 self.say(&name, format!("live from {at}"));
@@ -204,7 +204,7 @@ impl Story {
             self.requests.insert(request, (name, at));
             self.node.step(match resumes {
                 true => Input::CatchUp { request, subscription, from: Progress::Through(at) },
-                false => Input::FirstSync { request, subscription, at, after: None, subset: None },
+                false => Input::FirstSync { request, subscription, at, after: None },
             });
         }
     }
@@ -262,7 +262,6 @@ impl Story {
                 let rows = counted(rows.iter().map(|row| values(row)[0].unwrap().to_string()));
                 if more.is_some() {
                     self.node.step(Input::FirstSync {
-                        subset: None,
                         request,
                         subscription: self.subscriptions[&name],
                         at,

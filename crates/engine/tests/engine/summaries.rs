@@ -58,7 +58,7 @@ fn with_no_read(node: &mut Node, id: SubscriptionId, had: impl IntoIterator<Item
 fn first_sync(node: &mut Node, user: i64) -> Vec<i64> {
     let subscription = node.subscribe("tasks", &window(user));
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.work_until_idle();
     assert_eq!(node.reads[0].1.groups.len(), 1, "it reads the user's teams");
     node.answer(0);
@@ -155,7 +155,7 @@ fn a_window_whose_own_filter_passes_few_rows_gives_it_to_the_store() {
     let node = &mut warm_team();
     let subscription = node.subscribe("tasks", &window(1).replace(" ORDER", " AND id > 4990 ORDER"));
     let (request, at) = (node.new_request(), node.engine.mark().frontier());
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     let is_filtered = |it: &Effect| matches!(it, Effect::Read { request, .. } if request.filter.is_some());
     assert!(node.effects.iter().any(is_filtered));

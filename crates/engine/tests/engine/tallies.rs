@@ -33,7 +33,7 @@ fn commit(node: &mut Node, writes: impl IntoIterator<Item = Write>) {
 /// The count of each of the aggregate's groups, and how many of the store's were read for it.
 fn count(node: &mut Node, subscription: SubscriptionId) -> (Vec<i64>, usize) {
     let (request, at, mut groups) = (node.new_request(), node.engine.mark().frontier(), 0);
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.work_until_idle();
     while !node.reads.is_empty() {
         groups += node.reads[0].1.groups.len();
@@ -141,7 +141,7 @@ fn a_page_of_long_sums_is_no_larger_than_any_other() {
     node.grouping = Grouping::new(Some("id"), Some("sum(assignee * 1e400)"), None).unwrap();
     let (subscription, request) = (subscribe(node, 0, ""), node.new_request());
     let at = node.engine.mark().frontier();
-    node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+    node.step(Input::FirstSync { request, subscription, at, after: None });
     node.settle();
     let rows =
         node.effects.iter().flat_map(|it| if let Effect::Synced { rows, .. } = it { &rows[..] } else { &[] });

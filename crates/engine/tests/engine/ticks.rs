@@ -25,7 +25,7 @@ fn team_of(users: i64, shape_of: impl Fn(&str) -> Shape) -> Node {
     for user in 100..100 + users {
         let subscription = node.subscribe_to(&shape_of(&UNEXPIRED.replace('?', &user.to_string())));
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
     }
     node
@@ -116,7 +116,7 @@ fn the_reads_of_many_time_filters_are_bounded_for_the_node_and_do_not_pile_up_wi
         let filter = format!("project = 0 AND at > now() - interval '{number} milliseconds'");
         let subscription = node.subscribe("tasks", &filter);
         let (request, at) = (node.new_request(), node.engine.mark().frontier());
-        node.step(Input::FirstSync { request, subscription, at, after: None, subset: None });
+        node.step(Input::FirstSync { request, subscription, at, after: None });
         node.settle();
     }
     node.effects.clear();

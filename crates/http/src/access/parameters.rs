@@ -11,6 +11,9 @@ use crate::transport::problem::Problem;
 
 pub type Text<'a> = Option<Cow<'a, str>>;
 
+pub const NO_SUBSETS: &str = "Electric's subsets are not supported, because its client can miss changes or keep deleted \
+    rows when it loads them. Use an eager collection, or @sharedview/client/tanstack with a narrower query";
+
 /// The names that [`Parameters::parse`] reads, apart from two aliases.
 const NAMES: [&str; 28] = [
     "table",
@@ -62,8 +65,8 @@ pub struct Parameters<'a> {
     /// The proxy says that anybody may have this shape, and so shared caches too. It does so by the name that it gives the
     /// secret, since a client could add any other parameter to a request that the proxy passes on.
     pub is_for_shared_caches: bool,
-    /// The `subset__` parameters, without that prefix.
-    pub subset: Vec<(String, String)>,
+    /// Whether it has a `subset__` parameter. Ignoring one would answer another question than was asked.
+    pub asks_for_subset: bool,
     /// The user for whom a proxy wants a ticket.
     pub ticket_for: Text<'a>,
     query: &'a str,
@@ -139,12 +142,11 @@ impl<'a> Parameters<'a> {
                     ("secret", &mut this.secret)
                 }
                 name => {
+                    this.asks_for_subset |= name.starts_with("subset__");
                     this.has_cache_buster |= name == "cache-buster";
                     this.takes_schema_in_body |= name == "schema_in_body" && value == "true";
                     if let Some(number) = name.strip_prefix("params[") {
                         this.add_param(number, value.into_owned())?;
-                    } else if let Some(part) = name.strip_prefix("subset__") {
-                        this.subset.push((part.to_owned(), value.into_owned()));
                     }
                     continue;
                 }

@@ -49,8 +49,6 @@ pub struct Grant {
     pub holder: Holder,
     pub user: Arc<User>,
     pub shape: ShapeId,
-    /// The columns that a subset may name, if they are not just those that the shape returns.
-    pub queryable_columns: Option<String>,
     /// Set if the client chose a filter or one of the shape's values, so that its reads may count against the user's budget.
     pub metered: Option<ShapeId>,
     /// Counts the request towards its user's limit and its shape's, until the response has been sent.
@@ -133,7 +131,6 @@ impl Access {
         }
         grant.permits.push(named.enter().await?);
         grant.counted = Some(CountedClient::of(name));
-        grant.queryable_columns = named.queryable_columns();
         Ok((shape, grant))
     }
 
@@ -175,17 +172,7 @@ impl Access {
         let has_filter = shape.narrowing.as_ref().is_some_and(|it| it.filter.is_some());
         let metered =
             (has_filter || shape.origins.values().any(|origin| *origin == Origin::Client)).then_some(id);
-        Ok(Grant {
-            expiry,
-            holder,
-            user,
-            shape: id,
-            queryable_columns: None,
-            metered,
-            permits,
-            counted: None,
-            filter: None,
-        })
+        Ok(Grant { expiry, holder, user, shape: id, metered, permits, counted: None, filter: None })
     }
 }
 

@@ -13,7 +13,7 @@ use sv_query::Plan;
 use sv_serve::{Checkpoint, Handle, PerPlan, Refusal, Resumption, ShapeId};
 
 use crate::stream::handle;
-use crate::stream::offset::{Offset, SubsetOffset};
+use crate::stream::offset::{self, Offset};
 use crate::stream::schema::schema;
 use crate::stream::text::Text;
 use crate::transport::body::Body;
@@ -21,9 +21,6 @@ use crate::transport::problem::Problem;
 
 /// The limit on a client's frame. It has room for the longest URL that an HTTP request can have.
 pub const MAX_FRAME_BYTES: usize = 72 << 10;
-
-pub const NO_SUBSETS: &str =
-    "a channel carries only whole shapes: follow one that loads subsets with live HTTP requests";
 
 /// Unknown fields are ignored, so that clients can be newer than the node.
 #[derive(Debug, Deserialize)]
@@ -89,14 +86,8 @@ impl ShapeEntry {
         } else if self.handle.is_empty() {
             return Err(Problem::invalid("handle", "send the `electric-handle` that came with the offset"));
         }
-        let handle = handle::parse(&self.handle);
-        // Such a client may have rows from beyond its offset, and lack others that a change will name.
-        if self.offset.as_deref().and_then(SubsetOffset::parse).is_some()
-            || handle::is_provisional(&self.handle)
-            || handle.is_some_and(|handle| handle.takes_upserts)
-        {
-            return Err(Problem::invalid("subset", NO_SUBSETS));
-        }
+        let handle =
+            handle::parse(&self.handle).filter(|_| !self.offset.as_deref().is_some_and(offset::is_of_subset));
         // A channel's positions are the true ones, so those of a lifted shape would go back.
         if handle::lift(&self.handle) != 0 {
             return Err(Problem::Refetch(

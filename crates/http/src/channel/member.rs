@@ -14,9 +14,9 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::first_page::FirstPage;
-use super::frames::NO_SUBSETS;
 use crate::access::gate::Authorized;
 use crate::access::holder::Holder;
+use crate::access::parameters::NO_SUBSETS;
 use crate::access::rules::Grant;
 use crate::admission::Admission;
 use crate::stream::framer::Framer;
@@ -62,7 +62,7 @@ impl Member {
             (Some(Some(uri)), _) => {
                 let Authorized { parameters, shape, grant, holder } =
                     admission.gate.authorize(&uri, token, caller).await?;
-                if !parameters.subset.is_empty() {
+                if parameters.asks_for_subset {
                     return Err(Problem::invalid("subset", NO_SUBSETS));
                 }
                 (shape, holder, grant)
@@ -201,8 +201,7 @@ async fn admit_once(
     }
     let respond = |subscription: Subscription, handle| async move {
         let place = (handle, &Offset::Through(offset));
-        let (handle, leap) =
-            admission.check_or_leap(&subscription, place, None, (holder, grant), can_leap).await?;
+        let (handle, leap) = admission.check_or_leap(&subscription, place, (holder, grant), can_leap).await?;
         subscription.confirm(offset, witness).await?;
         if let Some(leap) = leap {
             return Ok(Admitted::leaping(subscription, shape, handle, leap));

@@ -16,10 +16,8 @@ use super::comparison::Comparison;
 use super::reply::{Preferences, TICKET};
 use super::request::{Continuation, Mode};
 use super::shapes::Shapes;
-use super::subset_request::SubsetRequest;
-use super::subsets::SubsetAnswer;
 use crate::access::gate::{Authorized, Gate};
-use crate::access::parameters::Parameters;
+use crate::access::parameters::{NO_SUBSETS, Parameters};
 use crate::access::rules::Grant;
 use crate::access::term::Term;
 use crate::stream::handle;
@@ -29,10 +27,6 @@ use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
 use crate::transport::request_log::{self, Subject};
 use crate::transport::response::{self, Response};
-
-const SUBSETS_ARE_OFF: &str = "subsets are off, because Electric's client can miss changes or keep deleted rows when it \
-    loads them. Use an eager collection, or @sharedview/client/tanstack with a narrower query. To accept that risk, \
-    start the engine with --electric-subsets";
 
 /// A response holds nothing that was committed after its token expired. So from then on it is cut off only if its client
 /// takes none of it for this long, since a transaction that outlasts each token would otherwise never arrive.
@@ -46,7 +40,6 @@ const MAX_POST_BYTES: usize = 256 << 10;
 pub struct ShapeRequest {
     shape: Shape,
     continuation: Continuation,
-    subset: Option<Box<SubsetRequest>>,
     preferences: Preferences,
     grant: Option<Grant>,
     ticket: Option<HeaderValue>,
@@ -55,7 +48,7 @@ pub struct ShapeRequest {
 impl ShapeRequest {
     pub async fn read(
         gate: &Gate,
-        Authorized { parameters, shape, mut grant, holder }: Authorized<'_>,
+        Authorized { parameters, shape, grant, holder }: Authorized<'_>,
         (method, uri): (&Method, &Uri),
         mut preferences: Preferences,
         body: Incoming,
@@ -81,27 +74,12 @@ impl ShapeRequest {
         };
         continuation.holder = holder.map(|holder| holder.recalling(&gate.access.terms, continuation.handle));
         continuation.expiry = expiry;
-        let queryable_columns = match &mut grant {
-            Some(grant) => grant.queryable_columns.take(),
-            None => parameters.queryable_columns(),
-        };
         continuation.comparison = Comparison::read(&body, &shape, &continuation.offset)?;
-        let body = if continuation.comparison.is_some() { Bytes::new() } else { body };
         preferences.schema_in_body = parameters.takes_schema_in_body;
-        let subset = parameters.into_subset(&body, queryable_columns)?;
-        if subset.is_some() && shape.grouping.is_some() {
-            return Err(Problem::invalid("subset", "an aggregate has no subsets: narrow it with `where`"));
+        if parameters.asks_for_subset || continuation.comparison.is_none() && !body.is_empty() {
+            return Err(Problem::invalid("subset", NO_SUBSETS));
         }
-        if subset.is_some() && !shape.relations.is_empty() {
-            return Err(Problem::invalid(
-                "subset",
-                "a query with `include` has no subsets: narrow it with `where`",
-            ));
-        }
-        if subset.is_some() && !gate.config.electric_subsets {
-            return Err(Problem::invalid("subset", SUBSETS_ARE_OFF));
-        }
-        if method == Method::HEAD || subset.is_some() {
+        if method == Method::HEAD {
             continuation.mode = Mode::CatchUp;
         } else if continuation.mode == Mode::CatchUp {
             preferences.take_long_ticket(&mut ticket);
@@ -109,7 +87,7 @@ impl ShapeRequest {
         let ticket = ticket.map(response::value);
         // A browser's cache would give a response to any site's page, without asking the node about that site.
         preferences.public = holder.is_none() && method != Method::POST && !gate.config.local_sites_only;
-        Ok(Box::new(ShapeRequest { shape, continuation, subset, preferences, grant, ticket }))
+        Ok(Box::new(ShapeRequest { shape, continuation, preferences, grant, ticket }))
     }
 
     pub fn is_live(&self) -> bool {
@@ -146,16 +124,8 @@ impl ShapeRequest {
     }
 
     async fn reply(&self, shapes: &Shapes) -> Result<Response, Problem> {
-        let ShapeRequest { shape, continuation, subset, preferences, grant, .. } = self;
+        let ShapeRequest { shape, continuation, preferences, grant, .. } = self;
         let (grant, config) = (grant.as_ref(), &shapes.admission.gate.config);
-        if let Some(request) = subset {
-            let answer = || {
-                SubsetAnswer { shapes, shape, request, continuation, grant, attempts: Default::default() }
-                    .reply()
-            };
-            let reply = Box::pin(shapes.serve.replanning(answer)).await?;
-            return Ok(reply.into_response(preferences, config));
-        }
         let reply = shapes.serve.replanning(|| shapes.answer(shape, continuation, grant)).await?;
         Ok(reply.into_response(continuation, preferences, config))
     }
@@ -166,7 +136,7 @@ async fn read_body(body: Incoming, patience: Duration) -> Result<Bytes, Problem>
     match body {
         Ok(Ok(body)) => Ok(body.to_bytes()),
         Ok(Err(_)) => {
-            Err(Problem::invalid("subset", format!("the body must be under {MAX_POST_BYTES} bytes")))
+            Err(Problem::invalid("compare", format!("the body must be under {MAX_POST_BYTES} bytes")))
         }
         Err(_) => Err(Problem::Unavailable("the request's body came too slowly")),
     }

@@ -25,13 +25,13 @@ const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
 /// Streams a feed's changes, beginning with `first`. Between transactions the stream always ends cleanly, even
 /// on an error: the client reconnects, and the status of that request tells it what is wrong. Inside a
 /// transaction an error aborts the response. If the stream moves to other access paths, a comment names their handle.
-/// No `up-to-date` is sent for a position before `exact_from`. After `expiry`, it only finishes the transaction that it is in.
+/// After `expiry`, it only finishes the transaction that it is in.
 ///
 /// A [relay](super::relay) may write between the pieces, so they must reach the connection unchanged.
 pub fn events(
     (serve, mut handle, expired): (Serve, Handle, Option<Handle>),
     (mut feed, relays): (Feed, Arc<Relays>),
-    (first, exact_from): (Chunk, Position),
+    first: Chunk,
     (mut framer, may_gzip): (Framer, bool),
     heartbeat: Duration,
     expiry: Option<Instant>,
@@ -49,7 +49,7 @@ pub fn events(
         let (mut next, mut owes_heartbeat) = (Some(first), true);
         let mut path_change = PathChange::default();
         // The furthest transaction that it has begun while the token was good.
-        let mut begun = exact_from;
+        let mut begun = Position::default();
         while let Some(mut chunk) = next.take() {
             let is_finishing = framer.is_open() && has_expired(Instant::now());
             if !is_finishing {
@@ -71,7 +71,7 @@ pub fn events(
                     }
                 }
             }
-            let through = chunk.through.filter(|at| *at >= exact_from && (owes_heartbeat || framer.is_open()));
+            let through = chunk.through.filter(|_| owes_heartbeat || framer.is_open());
             drop(chunk);
             if through.is_some() && !framer.is_open() && feed.is_stalled() {
                 yield encode(&mut gzip, KEEP_ALIVE);

@@ -36,7 +36,6 @@ fn handle(random: &mut StdRng) -> Handle {
         incarnation: sv_model::Incarnation(random.random()),
         table: TableId(random.random()),
         paths: random.random(),
-        takes_upserts: false,
         seal: None,
         salt: *[0, 1, u32::MAX].choose(random).unwrap(),
     }

@@ -39,7 +39,7 @@ impl SmallerWindow {
         continuation: &Continuation,
         grant: Option<&Grant>,
     ) -> Result<SmallerWindow, Problem> {
-        let is_plain = continuation.ahead.is_none() && continuation.dialect() == Dialect::default();
+        let is_plain = continuation.dialect() == Dialect::default();
         let (Some(window), &Offset::Through(at), Mode::CatchUp, true) = (
             shape.window.clone().filter(|it| it.limit > limit),
             &continuation.offset,
@@ -58,7 +58,7 @@ impl SmallerWindow {
         let check = |subscription: Subscription, handle| async move {
             let access = (continuation.holder.as_ref(), grant);
             let handle =
-                admission.check_offset(&subscription, (handle, &continuation.offset), None, access).await?;
+                admission.check_offset(&subscription, (handle, &continuation.offset), access).await?;
             continuation.confirm(&subscription).await.map(|()| handle)
         };
         let handle = admit(&admission.serve, &smaller, &continuation.resumption(), check).await?;

@@ -2,9 +2,6 @@
 //!
 //! `request` parses the query string. `shapes` then asks the serve role for a page of rows (`page_start`, `pages`),
 //! for the changes since an offset, or for a stream of them (`events`, `relay`), and `reply` adds the headers.
-//!
-//! `subsets` asks it for some of the rows, with the help of `subset_request` and `start`. **Those three are frozen,** and
-//! run only under `--electric-subsets`. No rule on the server covers the races in Electric's client, so add none.
 
 mod comparison;
 pub mod endpoint;
@@ -17,6 +14,3 @@ pub mod relay;
 pub mod reply;
 pub mod request;
 pub mod shapes;
-pub mod start;
-pub mod subset_request;
-pub mod subsets;

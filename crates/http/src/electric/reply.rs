@@ -16,7 +16,7 @@ use crate::config::Config;
 use crate::electric::request::{Continuation, Mode};
 use crate::stream::cursor;
 use crate::stream::handle;
-use crate::stream::offset::{Offset, SubsetOffset};
+use crate::stream::offset::Offset;
 use crate::stream::schema::schema;
 use crate::transport::body::Body;
 use crate::transport::response::{HANDLE, JSON, NO_STORE, Response, mark_as_events, value};
@@ -25,7 +25,6 @@ const OFFSET: HeaderName = HeaderName::from_static("electric-offset");
 const SCHEMA: HeaderName = HeaderName::from_static("electric-schema");
 const CURSOR: HeaderName = HeaderName::from_static("electric-cursor");
 const UP_TO_DATE: HeaderName = HeaderName::from_static("electric-up-to-date");
-const SNAPSHOT: HeaderName = HeaderName::from_static("electric-snapshot");
 pub const TICKET: HeaderName = HeaderName::from_static("sharedview-ticket");
 
 /// A longer `If-None-Match` is ignored, since it is copied before its sender has authenticated.
@@ -80,8 +79,6 @@ impl Preferences {
 pub struct Reply {
     pub plan: Arc<Plan>,
     pub handle: Handle,
-    /// It only says that changes are [due](crate::electric::request::Due).
-    pub is_due: bool,
     pub offset: Offset,
     pub witness: Option<Witness>,
     pub up_to_date: bool,
@@ -97,17 +94,12 @@ impl Reply {
     ) -> Response {
         let mut headers = HeaderMap::with_capacity(12);
         let mut status = StatusCode::OK;
-        let ending = if self.is_due { handle::DUE } else { "" };
-        headers.insert(HANDLE, value(continuation.lift.handle_text(self.handle) + ending));
+        headers.insert(HANDLE, value(continuation.lift.handle_text(self.handle)));
         headers.insert(OFFSET, self.offset_header(continuation));
         headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, config));
         headers.insert(header::CONTENT_TYPE, JSON);
         if self.up_to_date {
             headers.insert(UP_TO_DATE, HeaderValue::from_static("true"));
-        } else if continuation.wants_only_changes && continuation.mode == Mode::CatchUp {
-            // This stops Electric's client from fetching the next page ahead. A subset's pause would not abort that
-            // request, and the page would move the stream past the subset's rows.
-            headers.insert(SNAPSHOT, HeaderValue::from_static("true"));
         }
         if continuation.mode == Mode::Events {
             mark_as_events(&mut headers);
@@ -134,18 +126,11 @@ impl Reply {
         response(status, headers, self.body, is_compressed)
     }
 
-    /// An event stream gives back the offset that it was asked with, which must stay provisional if it was.
+    /// An event stream gives back the offset that it was asked with.
     fn offset_header(&self, continuation: &Continuation) -> HeaderValue {
-        match (continuation.mode, &self.offset, continuation.ahead.as_deref()) {
-            (Mode::Events, &Offset::Through(through), Some(&ahead)) => value(
-                SubsetOffset::new(through, Some(ahead), continuation.nonce)
-                    .with_witness(continuation.witness),
-            ),
-            (Mode::Events, ..) => {
-                value(shown(&self.offset, continuation).text(continuation.witness.and(self.witness)))
-            }
-            _ => value(shown(&self.offset, continuation).text(self.witness)),
-        }
+        let witness =
+            self.witness.filter(|_| continuation.mode != Mode::Events || continuation.witness.is_some());
+        value(shown(&self.offset, continuation).text(witness))
     }
 
     fn cache_control(
@@ -199,30 +184,6 @@ fn shown(offset: &Offset, continuation: &Continuation) -> Offset {
     match offset {
         Offset::Through(position) => Offset::Through(continuation.lift.shown(*position)),
         other => other.clone(),
-    }
-}
-
-/// A subset's rows, with the handle and the offset that its client is to go on from.
-pub struct SubsetReply {
-    pub plan: Arc<Plan>,
-    pub handle: HeaderValue,
-    pub offset: HeaderValue,
-    pub body: Body,
-}
-
-impl SubsetReply {
-    pub fn into_response(mut self, preferences: &Preferences, config: &Config) -> Response {
-        let headers = HeaderMap::from_iter([
-            (HANDLE, self.handle),
-            (OFFSET, self.offset),
-            (SCHEMA, value(schema(&self.plan, false))),
-            // Without this the client would take the reply for a page, and fetch the next one.
-            (SNAPSHOT, HeaderValue::from_static("true")),
-            (header::CONTENT_TYPE, JSON),
-            (header::CACHE_CONTROL, HeaderValue::from_static("private, no-store")),
-        ]);
-        let is_compressed = config.compress && preferences.gzip && self.body.gzip();
-        response(StatusCode::OK, headers, self.body, is_compressed)
     }
 }
 

@@ -1,6 +1,5 @@
 //! Reads from a request's parameters where its client is, and how it wants to go on.
 
-use hyper::header::HeaderValue;
 use sv_model::{Position, Witness};
 use sv_query::HOW_TO_PAGE;
 use sv_serve::{Handle, Refusal, Resumption, Subscription};
@@ -8,13 +7,11 @@ use sv_serve::{Handle, Refusal, Resumption, Subscription};
 use crate::access::holder::Holder;
 use crate::access::parameters::{Parameters, Text};
 use crate::electric::comparison::Comparison;
-use crate::electric::start::{NO_START, Start, Step};
-use crate::electric::subset_request::{SubsetParts, SubsetRequest};
 use crate::stream::cursor;
 use crate::stream::framer::Dialect;
 use crate::stream::handle;
 use crate::stream::lift::Lift;
-use crate::stream::offset::{self, Offset, ReadAhead, SubsetOffset};
+use crate::stream::offset::{self, Offset};
 use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
 
@@ -26,37 +23,18 @@ pub enum Mode {
     Events,
 }
 
-/// A response can reach a client between its requests for two subsets. Only a first reply with a handle and a second
-/// without one then take the stream back for the first one's rows. So a stream whose replies may have no handle is sent
-/// changes only from a place at which they have one, and an empty response takes it there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Due {
-    /// The stream has no subsets, or their replies have a handle here anyway.
-    Irrelevant,
-    /// A subset's reply may have no handle, and the stream must be told that changes are due before it is sent any.
-    Untold,
-    Told,
-}
-
 /// Where a client is in its stream, and how it wants to receive the rest.
 #[derive(Debug, PartialEq)]
 pub struct Continuation {
     pub offset: Offset,
-    /// The one that came with the offset, and the position that it is of. A subset's can be ahead of the offset.
+    /// The one that came with the offset, and the position that it is of.
     pub witness: Option<(Position, Witness)>,
-    /// Set if the offset is provisional.
-    pub ahead: Option<Box<ReadAhead>>,
-    pub due: Due,
-    /// [`SubsetOffset::nonce`], if the offset came with a subset.
-    pub nonce: u32,
     /// `None` if the client sent no handle, or one that this engine did not issue.
     pub handle: Option<Handle>,
     /// Whose seal the handle must have. It comes from authorising the request.
     pub holder: Option<Holder>,
     /// When its token or its ticket expires, and a live response must end.
     pub expiry: Option<tokio::time::Instant>,
-    /// The client may have rows of subsets, and none of their replies has given it a start.
-    pub has_no_start: bool,
     pub expired_handle: Option<Handle>,
     /// If it is set, the handle and the offset are those of the same window with this smaller limit.
     pub grows_from: Option<std::num::NonZeroU32>,
@@ -81,8 +59,7 @@ pub struct Continuation {
 
 impl Continuation {
     pub fn dialect(&self) -> Dialect {
-        let takes_upserts = self.handle.is_some_and(|handle| handle.takes_upserts);
-        Dialect { takes_upserts, lift: self.lift, is_padded: self.is_padded }
+        Dialect { lift: self.lift, is_padded: self.is_padded }
     }
 
     /// Orders a refetch if its witness is not this history's.
@@ -103,26 +80,6 @@ impl Continuation {
 }
 
 impl Parameters<'_> {
-    /// Returns `None` if the request is not for a subset. `body` is that of a POST.
-    pub fn into_subset(
-        self,
-        body: &[u8],
-        queryable_columns: Option<String>,
-    ) -> Result<Option<Box<SubsetRequest>>, Problem> {
-        let mut parts = SubsetParts::default();
-        self.subset.into_iter().try_for_each(|(name, value)| parts.add(&name, value.into()))?;
-        parts.add_body(body)?;
-        let Some(subset) = parts.into_subset(queryable_columns)? else { return Ok(None) };
-        let header = |name, text: &str| {
-            HeaderValue::from_str(text).map_err(|_| Problem::invalid(name, "send it as it was received"))
-        };
-        let handle = self.handle.as_deref().map(|text| header("handle", text)).transpose()?;
-        let offset = header("offset", self.offset.as_deref().unwrap_or_default())?;
-        let step = Step::of(self.handle.as_deref(), self.expired_handle.as_deref());
-        let expired = self.expired_handle.as_deref().and_then(handle::parse);
-        Ok(Some(Box::new(SubsetRequest { subset, handle, offset, step, expired })))
-    }
-
     pub fn continuation(&self) -> Result<Continuation, Problem> {
         let offset = self.offset.as_deref().and_then(Offset::parse).ok_or_else(|| {
             let message = "send -1, `now`, or the last `electric-offset` as it was received";
@@ -152,29 +109,8 @@ impl Parameters<'_> {
             // Electric's own server showed positions too.
             _ => self.offset.as_deref().and_then(|it| it.split_once('_')?.0.parse().ok()).map(Position),
         };
-        let of_subset = self.offset.as_deref().and_then(SubsetOffset::parse);
-        let given = self.handle.as_deref().unwrap_or_default();
-        let handle = handle::parse(given);
-        let (offset, handle) = match of_subset.as_ref().is_none_or(|it| it.goes_with(handle)) {
-            true => (offset, handle),
-            false => (Offset::Foreign, None),
-        };
-        // The offset of a reply that was read ahead may have been replaced by that of one that was not.
-        let marked = handle.filter(|_| handle::is_provisional(given)).zip(offset.received().position());
-        let overtaken = marked.map(|(handle, position)| ReadAhead { history: handle.history(), position });
-        let ahead = of_subset.as_ref().and_then(|it| it.ahead).or(overtaken).map(Box::new);
-        // That offset is a later one if a response reached the paused stream between the requests for those replies.
-        let offset = match (offset, handle::provisional_from(given).filter(|_| of_subset.is_some())) {
-            (Offset::Through(position), Some(from)) => Offset::Through(position.min(from)),
-            (offset, _) => offset,
-        };
-        // Only a client that names an expired handle is taken to keep its own if a reply has none.
-        let due = match self.wants_only_changes() && self.expired_handle.is_some() && ahead.is_none() {
-            true if given.ends_with(handle::DUE) => Due::Told,
-            true => Due::Untold,
-            false => Due::Irrelevant,
-        };
-        let has_no_start = given == NO_START || offset == Offset::Now && Start::is_being_chosen(given);
+        let handle = self.handle.as_deref().and_then(handle::parse);
+        let handle = handle.filter(|_| !self.offset.as_deref().is_some_and(offset::is_of_subset));
         let witness = match offset {
             Offset::Within(at, _) | Offset::Through(at) => {
                 Some(at).zip(self.offset.as_deref().and_then(offset::witness))
@@ -183,23 +119,14 @@ impl Parameters<'_> {
         };
         Ok(Continuation {
             offset,
-            witness: of_subset.as_ref().map_or(witness, |it| it.witness),
-            ahead,
-            due,
-            nonce: of_subset.map_or(0, |it| it.nonce),
+            witness,
             handle,
             holder: None,
             expiry: None,
-            has_no_start,
             comparison: None,
             grows_from: (self.grows_from.as_deref().map(str::parse).transpose())
                 .map_err(|_| Problem::invalid("grows_from", "it must be the smaller window's `limit`"))?,
-            // The client compares handles as text, and no 200 has one with a start.
-            expired_handle: self
-                .expired_handle
-                .as_deref()
-                .filter(|it| Start::parse(it).is_none())
-                .and_then(handle::parse),
+            expired_handle: self.expired_handle.as_deref().and_then(handle::parse),
             mode,
             is_padded: mode == Mode::Events && self.experimental_live_sse.is_some(),
             may_gzip: false,

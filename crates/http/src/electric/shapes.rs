@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::access::cipher::Cipher;
 use crate::access::gate::Gate;
-use crate::access::holder::{Holder, sealed};
+use crate::access::holder::sealed;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
 use crate::admission::{Admission, check_expiry};
@@ -27,11 +27,9 @@ use crate::electric::growth::SmallerWindow;
 use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
 use crate::electric::relay::Relays;
 use crate::electric::reply::Reply;
-use crate::electric::request::{Continuation, Due, Mode};
-use crate::electric::start::Start;
+use crate::electric::request::{Continuation, Mode};
 use crate::pages::PageReader;
 use crate::stream::framer::{Dialect, Format, Framer};
-use crate::stream::handle;
 use crate::stream::lift::Lift;
 use crate::stream::offset::{Offset, PageToken};
 use crate::transport::body::Body;
@@ -67,13 +65,6 @@ impl Shapes {
         }
     }
 
-    /// How far back a start is offered, if another stream may disturb the choice.
-    pub fn rewind(&self) -> Duration {
-        let Gate { config, access } = &*self.admission.gate;
-        // The stream must accept the position that a client is given.
-        access.max_offset_age().map_or(config.subset_rewind, |age| config.subset_rewind.min(age / 2))
-    }
-
     /// A request with a token has a grant, and a live response then ends when the token expires.
     pub async fn answer(
         &self,
@@ -90,10 +81,7 @@ impl Shapes {
             }
             _ => None,
         };
-        let mut client = continuation.resumption();
-        if continuation.has_no_start {
-            (client.received, client.handle) = (Received::Foreign, None);
-        }
+        let client = continuation.resumption();
         let respond = |subscription: Subscription, handle| {
             if continuation.mode == Mode::Events {
                 subscription.keep_shape(shape);
@@ -102,15 +90,7 @@ impl Shapes {
         };
         let answer = admit(&self.serve, shape, &client, respond).await;
         check_expiry(grant)?;
-        match answer {
-            Err(rejection) if continuation.wants_only_changes => {
-                let is_first = continuation.has_no_start;
-                Err(Box::pin(self.with_start(shape, rejection, continuation.holder.as_ref(), is_first)).await)
-            }
-            answer => {
-                answer.map_err(|rejection| self.with_lift(rejection, continuation.seen, continuation.lift))
-            }
-        }
+        answer.map_err(|rejection| self.with_lift(rejection, continuation.seen, continuation.lift))
     }
 
     /// Answers with the first page of the rows that follow those of a [`SmallerWindow`].
@@ -133,7 +113,7 @@ impl Shapes {
             let (offset, up_to_date, body) =
                 self.page(handle, reader, Some(start), None, continuation, meter.clone()).await?;
             let (plan, witness) = (larger.plan().clone(), larger.witness(smaller.at).await?);
-            Ok(Reply { plan, handle, is_due: false, offset, witness, up_to_date, body })
+            Ok(Reply { plan, handle, offset, witness, up_to_date, body })
         };
         let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
         let answer = admit(&self.serve, shape, &client, respond).await;
@@ -146,63 +126,10 @@ impl Shapes {
         match (Problem::from(rejection), seen) {
             (Problem::Refetch(reason, Some(handle)), Some(seen)) => {
                 let lift = former.or_over(seen, self.serve.status().frontier);
-                Problem::RefetchWith(Some(reason), lift.handle_text(*handle))
+                Problem::RefetchWith(reason, lift.handle_text(*handle))
             }
             (problem, _) => problem,
         }
-    }
-
-    /// After a refetch, a client that wants only changes asks for its subsets again. The new handle names the one
-    /// position at which they are all read. `is_first` means that it refetches only to be given that position.
-    async fn with_start(
-        &self,
-        shape: &Shape,
-        rejection: Rejection,
-        holder: Option<&Holder>,
-        is_first: bool,
-    ) -> Problem {
-        let Rejection { refusal: Refusal::Refetch(reason), next_handle: Some(handle) } = rejection else {
-            return rejection.into();
-        };
-        match self.serve.subscribe(shape).await {
-            Ok(it) if (it.identity(), it.incarnation()) == (handle.identity, handle.incarnation) => {
-                if let Err(refusal) = self.admission.await_source(&it, holder).await {
-                    return refusal.into();
-                }
-                let start = it.head();
-                if let Err(refusal) = self.admission.require_epoch(&it) {
-                    return refusal.into();
-                }
-                let handle = handle::text_with_note(sealed(holder, handle, start), Start::OfStream(start));
-                Problem::RefetchWith((!is_first).then_some(reason), handle)
-            }
-            _ => Refusal::overtaken().into(),
-        }
-    }
-
-    /// [`Admission::check_offset`] for a stream. It also returns the earliest position at which the client's rows can be exact, and
-    /// so at which a response may end. A client keeps the offset of only one subset, and any node may have read another
-    /// as far as it had come. Last comes any leap, which an event stream cannot send, since its handle precedes its changes.
-    async fn exact_from(
-        &self,
-        subscription: &Subscription,
-        (handle, offset): (Handle, Position),
-        continuation: &Continuation,
-        grant: Option<&Grant>,
-    ) -> Result<(Handle, Position, Option<Chunk>), Refusal> {
-        let (ahead, holder) = (continuation.ahead.as_deref(), continuation.holder.as_ref());
-        if ahead.is_some() {
-            Box::pin(self.serve.pass_source(subscription.identity().epoch)).await?;
-        }
-        let is_polling_again = continuation.mode == Mode::CatchUp && first_sync(handle) == FirstSync::Ending;
-        let can_leap = continuation.mode != Mode::Events
-            && !is_polling_again
-            && ahead.is_none()
-            && !continuation.wants_only_changes;
-        let place = (handle, &continuation.offset);
-        let (handle, leap) =
-            self.admission.check_or_leap(subscription, place, ahead, (holder, grant), can_leap).await?;
-        Ok((handle, ahead.map_or(offset, |ahead| subscription.head().max(ahead.position).max(offset)), leap))
     }
 
     /// The rare paths are boxed, because an idle long poll keeps this future in memory.
@@ -215,11 +142,20 @@ impl Shapes {
         meter: &Option<Arc<Meter>>,
     ) -> Result<Reply, Refusal> {
         let subscription = &subscription;
-        let (mut handle, exact_from, leap) = match continuation.offset {
+        let holder = continuation.holder.as_ref();
+        let (mut handle, leap) = match continuation.offset {
             Offset::Through(at) | Offset::Within(at, _) => {
-                let exact_from = self.exact_from(subscription, (handle, at), continuation, grant).await?;
+                let is_polling_again =
+                    continuation.mode == Mode::CatchUp && first_sync(handle) == FirstSync::Ending;
+                // An event stream cannot send a leap, since its handle precedes its changes.
+                let can_leap = continuation.mode != Mode::Events
+                    && !is_polling_again
+                    && !continuation.wants_only_changes;
+                let place = (handle, &continuation.offset);
+                let checked =
+                    self.admission.check_or_leap(subscription, place, (holder, grant), can_leap).await?;
                 Box::pin(confirm(subscription, at, continuation)).await?;
-                exact_from
+                checked
             }
             _ => {
                 Box::pin(self.admission.await_source(subscription, continuation.holder.as_ref())).await?;
@@ -228,10 +164,9 @@ impl Shapes {
                     return Err(HELD_UP);
                 }
                 self.admission.earliest_offset(subscription, grant);
-                (handle, Position::default(), None)
+                (handle, None)
             }
         };
-        let holder = continuation.holder.as_ref();
         if matches!(continuation.offset, Offset::Through(_))
             && (continuation.mode != Mode::CatchUp || first_sync(handle) == FirstSync::Ending)
         {
@@ -239,7 +174,6 @@ impl Shapes {
         }
         let dialect = continuation.dialect();
         let reader = |at| self.admission.page_reader(subscription, at, grant);
-        let mut is_due = false;
         let (offset, up_to_date, body) = match &continuation.offset {
             Offset::Through(_) if let Some(leap) = leap => {
                 let end = leap.through.expect("a leap is whole");
@@ -254,16 +188,7 @@ impl Shapes {
                     body.await?.until_idle(Instant::now() + self.page_timeout, self.page_timeout),
                 )
             }
-            Offset::Through(after) => {
-                let answer =
-                    self.changes(subscription, handle, [*after, exact_from], continuation, grant).await?;
-                is_due = answer.is_none();
-                answer.unwrap_or_else(|| {
-                    let is_live = continuation.mode == Mode::LongPoll;
-                    let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
-                    (Offset::Through(*after), is_live, Body::Whole(framer.finish(is_live.then_some(*after))))
-                })
-            }
+            Offset::Through(after) => self.changes(subscription, handle, *after, continuation, grant).await?,
             Offset::Start => {
                 let earliest = subscription.head();
                 Box::pin(self.serve.await_snapshot(subscription)).await;
@@ -312,7 +237,7 @@ impl Shapes {
         {
             handle = grant.holder.with_receipt(handle, &offset);
         }
-        Ok(Reply { plan: subscription.plan().clone(), handle, is_due, offset, witness, up_to_date, body })
+        Ok(Reply { plan: subscription.plan().clone(), handle, offset, witness, up_to_date, body })
     }
 
     /// Answers with one page of a first sync. If that is the only page, it is current and says `up-to-date`. A
@@ -355,16 +280,14 @@ impl Shapes {
         Ok((offset, up_to_date, body.await?.until(Instant::now() + self.page_timeout)))
     }
 
-    /// The offset that follows a subset's says nothing of rows that were read ahead. So the client is given none, and
-    /// is not told that it is up to date, before `exact_from`. Returns `None` if it must first be told that changes are [`Due`].
     async fn changes(
         &self,
         subscription: &Subscription,
         handle: Handle,
-        [after, exact_from]: [Position; 2],
+        after: Position,
         continuation: &Continuation,
         grant: Option<&Grant>,
-    ) -> Result<Option<Answer>, Refusal> {
+    ) -> Result<Answer, Refusal> {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
         let (expiry, dialect) = (continuation.expiry, continuation.dialect());
         let mut feed = subscription.follow(after);
@@ -377,29 +300,22 @@ impl Shapes {
             let body = Body::Pieces(events(
                 (self.serve.clone(), handle, expired_handle),
                 (feed, self.relays.clone()),
-                (first, exact_from),
+                first,
                 (framer, continuation.may_gzip),
                 self.heartbeat,
                 expiry,
                 draining,
             ));
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
-            return Ok(Some((Offset::Through(after), false, body)));
+            return Ok((Offset::Through(after), false, body));
         }
         let (now, wait) = (Instant::now(), jittered(self.heartbeat));
         let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
         let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &mut draining).await?;
-        let is_late = mode == Mode::CatchUp && chunk.current && self.serve.is_source_past(end);
-        if continuation.due == Due::Untold && (is_late || !chunk.events.is_empty()) {
-            return Ok(None);
-        }
-        if is_late {
+        if mode == Mode::CatchUp && chunk.current && self.serve.is_source_past(end) {
             drop((chunk, feed));
-            return Box::pin(self.changes_after_backlog(subscription, [after, exact_from], dialect))
-                .await
-                .map(Some);
+            return Box::pin(self.changes_after_backlog(subscription, after, dialect)).await;
         }
-        let end = end.max(exact_from);
         // Weighing the rows may read the source, which a metered request may do only under its meter.
         let may_refetch =
             mode == Mode::CatchUp && !wants_only_changes && grant.is_none_or(|grant| grant.metered.is_none());
@@ -411,7 +327,7 @@ impl Shapes {
         let up_to_date = chunk.current || mode == Mode::LongPoll;
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
-        Ok(Some((Offset::Through(end), up_to_date, body)))
+        Ok((Offset::Through(end), up_to_date, body))
     }
 
     /// Ends a sync while the log reaches the node late. It is up to date only once it has what the source had when it asked.
@@ -419,11 +335,11 @@ impl Shapes {
     async fn changes_after_backlog(
         &self,
         subscription: &Subscription,
-        [after, exact_from]: [Position; 2],
+        after: Position,
         dialect: Dialect,
     ) -> Result<Answer, Refusal> {
         let up_to_date = self.serve.await_backlog().await?;
-        let end = subscription.head().max(exact_from);
+        let end = subscription.head().max(after);
         // Clients treat an empty answer at the same offset as a broken cache.
         if !up_to_date && end == after {
             return Err(HELD_UP);

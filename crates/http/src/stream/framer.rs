@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use sv_model::{Position, Row, Witness};
 use sv_query::Plan;
-use sv_serve::{Event, Feed, Operation, Refusal, Snapshot};
+use sv_serve::{Event, Feed, Refusal, Snapshot};
 
 use crate::stream::differences::{self, Differences};
 use crate::stream::lift::Lift;
@@ -25,15 +25,11 @@ pub enum Format {
     Array,
     /// One server-sent event for each message.
     Events,
-    /// The array inside a subset's reply. Each row carries the number that names the reply.
-    Subset(u32),
 }
 
 /// How one client's changes differ from those that all others share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Dialect {
-    /// [`sv_serve::Handle::takes_upserts`].
-    pub takes_upserts: bool,
     pub lift: Lift,
     /// Whether an `up-to-date` has its witness as [padding](offset).
     pub is_padded: bool,
@@ -88,17 +84,6 @@ impl Framer {
         Framer::new(&self.plan, self.format).speaking(self.dialect)
     }
 
-    /// Begins the reply with a subset's rows at a position.
-    ///
-    /// The client drops any change to those rows whose transaction is in the snapshot, until its stream passes
-    /// `database_lsn`. After a provisional offset it needs every change, so that position is zero.
-    pub fn of_subset(plan: &Arc<Plan>, at: Position, snapshot: Option<&Snapshot>, mark: u32) -> Framer {
-        let ids = transaction_ids(snapshot.unwrap_or(&Snapshot { next: 0, running: Vec::new() }));
-        let metadata = format!(r#"{ids},"database_lsn":"0","snapshot_mark":{mark},"position":"{at}""#);
-        let piece = format!(r#"{{"metadata":{{{metadata}}},"data":"#).into();
-        Framer { piece, ..Framer::new(plan, Format::Subset(mark)) }
-    }
-
     pub fn row(&mut self, row: &Row) {
         self.begin_message();
         match &self.plan.aggregate {
@@ -109,10 +94,6 @@ impl Framer {
                 message::write_row(&mut self.piece, self.plan.of_relation(relation), &row);
                 message::write_relation(&mut self.piece, relation);
             }
-        }
-        if let Format::Subset(mark) = self.format {
-            self.piece.extend_from_slice(br#","snapshot_mark":"#);
-            message::write_number(&mut self.piece, mark.into());
         }
         self.end_message(b"}}");
     }
@@ -189,9 +170,6 @@ impl Framer {
             }
         };
         self.begin_message();
-        let upsert = (self.dialect.takes_upserts && event.operation == Operation::Update)
-            .then(|| Event { operation: Operation::Insert, ..event.clone() });
-        let event = upsert.as_ref().unwrap_or(event);
         let mut change = message::change(self.plan.of_relation(event.relation.0.into()), event);
         if change.len() > LONG_CHANGE_BYTES {
             let end = change.len() - END_BYTES;
@@ -278,9 +256,6 @@ impl Framer {
             None => self.end_transaction(),
         }
         self.piece.extend_from_slice(if self.started { b"]" } else { b"[]" });
-        if let Format::Subset(_) = self.format {
-            self.piece.push(b'}');
-        }
         self.take()
     }
 
@@ -313,7 +288,7 @@ impl Framer {
         self.latest_at = self.piece.len();
         match self.format {
             Format::Events => self.piece.extend_from_slice(b"data: "),
-            Format::Array | Format::Subset(_) => self.piece.push(if self.started { b',' } else { b'[' }),
+            Format::Array => self.piece.push(if self.started { b',' } else { b'[' }),
         }
         self.started = true;
     }

@@ -1,7 +1,5 @@
 //! A [`Handle`] as the text that clients carry.
 
-use std::fmt::Display;
-
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use bytes::{Buf, BufMut};
@@ -17,40 +15,12 @@ const SEALED_BYTES: usize = BYTES + 24;
 /// Then come the seal's other fields, unless all are zero. These are a multiple of three bytes too.
 const TIMED_BYTES: usize = SEALED_BYTES + 21;
 
-/// A handle can be followed by this character and a note, such as a [`Start`](crate::electric::start::Start).
+/// A handle can be followed by this character and a note.
 const NOTE_SEPARATOR: char = '.';
 
-/// The ending for [`Handle::takes_upserts`]. It is no note, since a node that knows no upserts ignores those, and would
-/// send updates of rows that the client lacks. It cannot read this handle, and so orders a refetch.
-const UPSERTS: &str = "-upserts";
-
-/// It ends the handle of a client that may have rows from beyond its offset, after any note.
-const PROVISIONAL: &str = ".ahead";
-
-/// It ends the handle of a response that only says that changes are [due](crate::electric::request::Due).
-pub const DUE: &str = ".due";
-
-/// The note on a provisional handle, before the position of the offset that came with it.
-const FROM: &str = "from";
 const LIFT: &str = "lift";
-
-pub fn provisional_text(handle: Handle, from: Option<Position>) -> String {
-    let note = from.map(|from| format!("{NOTE_SEPARATOR}{FROM}{from}")).unwrap_or_default();
-    text(handle) + &note + PROVISIONAL
-}
-
-/// The position from which the rows that came with this provisional handle need every change.
-pub fn provisional_from(text: &str) -> Option<Position> {
-    note(text).filter(|_| is_provisional(text))?.strip_prefix(FROM)?.parse().ok().map(Position)
-}
-
-pub fn is_provisional(text: &str) -> bool {
-    text.ends_with(PROVISIONAL)
-}
-
-pub fn text_with_note(handle: Handle, note: impl Display) -> String {
-    format!("{}{NOTE_SEPARATOR}{note}", encode(FORMAT, handle))
-}
+/// An earlier release put this last note on the handle of a client that held rows of a subset from beyond its offset.
+const AHEAD: &str = ".ahead";
 
 pub fn lifted_text(handle: Handle, lift: u64) -> String {
     format!("{}{NOTE_SEPARATOR}{LIFT}{lift}", encode(LIFTED_FORMAT, handle))
@@ -58,19 +28,15 @@ pub fn lifted_text(handle: Handle, lift: u64) -> String {
 
 /// The lift in a handle's note, or zero.
 pub fn lift(text: &str) -> u64 {
-    note(text).and_then(|note| note.strip_prefix(LIFT)?.parse().ok()).unwrap_or(0)
-}
-
-/// What [`text_with_note`] added.
-pub fn note(text: &str) -> Option<&str> {
-    Some(text.strip_suffix(PROVISIONAL).unwrap_or(text).split_once(NOTE_SEPARATOR)?.1)
+    text.split_once(NOTE_SEPARATOR).and_then(|(_, note)| note.strip_prefix(LIFT)?.parse().ok()).unwrap_or(0)
 }
 
 pub fn parse(text: &str) -> Option<Handle> {
+    if text.ends_with(AHEAD) {
+        return None;
+    }
     let format = if lift(text) == 0 { FORMAT } else { LIFTED_FORMAT };
     let text = text.split_once(NOTE_SEPARATOR).map_or(text, |(handle, _)| handle);
-    // A plain handle's last character has only two bits, so it never ends like this.
-    let (text, takes_upserts) = text.strip_suffix(UPSERTS).map_or((text, false), |text| (text, true));
     let mut bytes = [0; TIMED_BYTES];
     let length = BASE64_URL_SAFE_NO_PAD.decode_slice(text, &mut bytes).ok()?;
     let mut bytes = &bytes[..];
@@ -100,11 +66,11 @@ pub fn parse(text: &str) -> Option<Handle> {
         },
     };
     let seal = (length >= SEALED_BYTES).then_some(seal);
-    Some(Handle { identity, incarnation, table, salt, paths, takes_upserts, seal })
+    Some(Handle { identity, incarnation, table, salt, paths, seal })
 }
 
 pub fn text(handle: Handle) -> String {
-    encode(FORMAT, handle) + if handle.takes_upserts { UPSERTS } else { "" }
+    encode(FORMAT, handle)
 }
 
 fn encode(format: u8, handle: Handle) -> String {
@@ -129,22 +95,4 @@ fn encode(format: u8, handle: Handle) -> String {
         bytes.put_u8(seal.first_sync as u8);
     }
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// An earlier build decodes all that comes before the first note, and wants exactly a handle's bytes.
-    #[test]
-    fn a_node_that_knows_no_upserts_cannot_read_a_handle_that_takes_them() {
-        let handle = Handle { takes_upserts: true, ..parse(&format!("Aw{}", "A".repeat(80))).unwrap() };
-        for text in
-            [text(handle), provisional_text(handle, None), provisional_text(handle, Some(Position(7)))]
-        {
-            assert_eq!(parse(&text), Some(handle));
-            let decoded = BASE64_URL_SAFE_NO_PAD.decode(text.split(NOTE_SEPARATOR).next().unwrap());
-            assert_ne!(decoded.map(|bytes| bytes.len()), Ok(BYTES));
-        }
-    }
 }

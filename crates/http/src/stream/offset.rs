@@ -13,7 +13,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use sv_model::{Position, SourceHistory, Witness};
+use sv_model::{Position, Witness};
 use sv_serve::{Handle, Receipt, Received};
 
 use crate::stream::handle;
@@ -26,8 +26,7 @@ pub enum Offset {
     Now,
     /// `<lsn>_p<page>`: part of the first sync at a position.
     Within(Position, Box<PageToken>),
-    /// `<lsn>_0`: everything through a position. SSE clients write this form themselves. A [`SubsetOffset`] is
-    /// read as one too.
+    /// `<lsn>_0`: everything through a position. SSE clients write this form themselves.
     Through(Position),
     /// An offset in the format of Electric's own server, which a client may have saved before it moved here.
     Foreign,
@@ -41,60 +40,6 @@ pub struct PageToken {
     pub after: Vec<u8>,
 }
 
-/// `<lsn>_s<token>`: the offset in a subset's reply. The stream goes on from it as from `<lsn>_0`.
-pub struct SubsetOffset {
-    pub through: Position,
-    /// It makes the offset *provisional*: the client may have rows from a later position, from this reply or from
-    /// one that this reply overtook.
-    pub ahead: Option<ReadAhead>,
-    /// Each subset interrupts the client's stream. A client that has asked from the same offset five times in half a
-    /// second blames a cache, and silently starts again from `now`. So no two replies spell their offset alike.
-    pub nonce: u32,
-    /// A hash of the handle that the rows were read under, if the reply did not repeat it. A 409 may have given the client
-    /// another meanwhile.
-    read_under: Option<u64>,
-    /// A position that the client has rows from, and the witness there.
-    pub witness: Option<(Position, Witness)>,
-}
-
-/// Where a subset's rows were read, which can be ahead of the client's offset.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ReadAhead {
-    /// The history of the client's handle. A restore may have undone its rows in any other.
-    pub history: SourceHistory,
-    pub position: Position,
-}
-
-impl SubsetOffset {
-    pub fn new(through: Position, ahead: Option<ReadAhead>, nonce: u32) -> SubsetOffset {
-        SubsetOffset { through, ahead, nonce, read_under: None, witness: None }
-    }
-
-    pub fn with_witness(self, witness: Option<(Position, Witness)>) -> SubsetOffset {
-        SubsetOffset { witness, ..self }
-    }
-
-    pub fn only_under(self, handle: Handle) -> SubsetOffset {
-        SubsetOffset { read_under: Some(hash(handle)), ..self }
-    }
-
-    pub fn goes_with(&self, handle: Option<Handle>) -> bool {
-        self.read_under.is_none() || self.read_under == handle.map(hash)
-    }
-
-    pub fn parse(text: &str) -> Option<SubsetOffset> {
-        let (position, token) = text.split_once('_')?;
-        let through = Position(number(position)?);
-        let token = token.strip_prefix('s')?;
-        // An earlier build writes only the first two or three fields, and reads no further.
-        let ((ahead, nonce), read_under, witness): (_, _, Option<_>) = read_token(through, token)
-            .or_else(|| read_token(through, token).map(|(first, read_under)| (first, read_under, None)))
-            .or_else(|| read_token(through, token).map(|first| (first, None, None)))?;
-        let witness = witness.and_then(|(at, number)| Some((at, Witness::from_number(number)?)));
-        Some(SubsetOffset { through, ahead, nonce, read_under, witness })
-    }
-}
-
 /// It leaves out the parts of a seal that a new token or another page changes.
 pub fn hash(mut handle: Handle) -> u64 {
     if let Some(seal) = &mut handle.seal {
@@ -105,14 +50,6 @@ pub fn hash(mut handle: Handle) -> u64 {
     }
     let hash = blake3::hash(handle::text(handle).as_bytes());
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
-}
-
-impl fmt::Display for SubsetOffset {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let witness = self.witness.map(|(at, witness)| (at, witness.number()));
-        let token = write_token(self.through, &(self.ahead, self.nonce, self.read_under, witness));
-        write!(f, "{}_s{token}", self.through)
-    }
 }
 
 fn write_token(at: Position, token: &impl Serialize) -> String {
@@ -154,6 +91,12 @@ fn parts(text: &str) -> Option<[&str; 3]> {
     Some([position, padding, rest])
 }
 
+/// Whether a client saved this offset from the reply to one of Electric's subsets, which an earlier release could answer.
+/// That client may hold rows from beyond the offset, so it must refetch.
+pub fn is_of_subset(text: &str) -> bool {
+    parts(text).is_some_and(|[.., rest]| rest.starts_with('s'))
+}
+
 /// The witness in the text of an offset.
 pub fn witness(text: &str) -> Option<Witness> {
     let [_, padding, rest] = parts(text)?;
@@ -191,7 +134,7 @@ impl Offset {
                 let page = page.split_once('.').filter(|_| witness(text).is_some()).map_or(page, |it| it.1);
                 Some(Offset::Within(position, read_token(position, page)?))
             }
-            _ if rest.starts_with('s') => SubsetOffset::parse(text).map(|_| Offset::Through(position)),
+            _ if is_of_subset(text) => Some(Offset::Foreign),
             // An offset of Electric's can have as large a number, but its handle is not one of ours.
             _ => number(rest)
                 .map(|it| Witness::from_number(it).map_or(Offset::Foreign, |_| Offset::Through(position))),

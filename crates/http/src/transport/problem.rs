@@ -17,8 +17,8 @@ pub enum Problem {
     Invalid(&'static str, String),
     /// A 409, with the reason and the handle to start again with.
     Refetch(&'static str, Option<Box<Handle>>),
-    /// A 409 whose handle has a note for the client's next request. Without a reason, it is only for giving that note.
-    RefetchWith(Option<&'static str>, String),
+    /// A 409 whose handle has a note for the client's next request.
+    RefetchWith(&'static str, String),
     /// A 503. The client should try again, on any node.
     Unavailable(&'static str),
     Other(StatusCode, String),
@@ -36,7 +36,7 @@ impl Problem {
     pub fn into_response(self) -> Response {
         let (status, body) = match self {
             Problem::Refetch(reason, handle) => {
-                return must_refetch(Some(reason), handle.map(|it| handle::text(*it)));
+                return must_refetch(reason, handle.map(|it| handle::text(*it)));
             }
             Problem::RefetchWith(reason, handle) => return must_refetch(reason, Some(handle)),
             Problem::Invalid(parameter, message) => (
@@ -67,8 +67,7 @@ impl std::fmt::Display for Problem {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Problem::Invalid(parameter, message) => write!(f, "400: {parameter}: {message}"),
-            Problem::Refetch(reason, _) => write!(f, "409: {reason}"),
-            Problem::RefetchWith(reason, _) => write!(f, "409: {}", reason.unwrap_or("subset_start")),
+            Problem::Refetch(reason, _) | Problem::RefetchWith(reason, _) => write!(f, "409: {reason}"),
             Problem::Unavailable(message) => write!(f, "503: {message}"),
             Problem::Other(status, message) => write!(f, "{}: {message}", status.as_str()),
         }
@@ -76,15 +75,13 @@ impl std::fmt::Display for Problem {
 }
 
 /// Older clients pass this body on to the application, and do so only if its type is JSON.
-fn must_refetch(reason: Option<&'static str>, handle: Option<String>) -> Response {
-    if let Some(reason) = reason {
-        metrics::counter!("sharedview_refetches_total", "reason" => reason).increment(1);
-    }
+fn must_refetch(reason: &'static str, handle: Option<String>) -> Response {
+    metrics::counter!("sharedview_refetches_total", "reason" => reason).increment(1);
     let body = Body::from(r#"[{"headers":{"control":"must-refetch"}}]"#.to_owned());
     let mut response = response::uncached(StatusCode::CONFLICT, body);
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, response::JSON);
-    headers.insert(response::REFETCH_REASON, response::value(reason.unwrap_or("subset_start")));
+    headers.insert(response::REFETCH_REASON, response::value(reason));
     headers.extend(handle.map(|handle| (response::HANDLE, response::value(handle))));
     response
 }

@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rand::prelude::*;
 use sv_collation::reproduce;
+use sv_expr::NoSubqueries;
 use sv_model::collation::CollationId;
 use sv_model::value::{Collator, TextOrder};
-use sv_model::{Catalog, Row};
+use sv_model::{Catalog, Edge, Order, Row};
 use sv_postgres::{Config, Describer};
-use sv_query::{Collations, KeyChoice, Subset, SubsetPlan};
+use sv_query::{Collations, EvalError, Params, Plan, Query, Shape, Window};
 use sv_testbed::libraries::{self, rerun_with_libraries};
 
 use crate::differential::Oracle;
@@ -34,18 +35,34 @@ fn people() -> Catalog {
     schema::catalog([schema::table(1, "people", &["id int4", "name text"])])
 }
 
-/// Plans a subset that is ordered by name.
-fn subset(order: &TextOrder, filter: &str, params: &[String]) -> SubsetPlan {
-    let (catalog, mut known) = (people(), schema::collations(&people()));
-    Arc::make_mut(&mut known).values_mut().for_each(|it| it.order = Ok(order.clone()));
-    let (all, _) = schema::plan(&catalog, &shape("people", "true", &[])).unwrap();
-    let subset = Subset {
-        filter: Some(filter.into()),
-        params: (1..).zip(params.iter().cloned()).collect(),
-        order_by: Some("name".into()),
-        ..Subset::default()
-    };
-    subset.plan(&all, KeyChoice::Any, &catalog, &Collations::new(known)).unwrap()
+/// A window that is ordered by name.
+struct ByName(Plan, Params);
+
+impl ByName {
+    fn new(order: &TextOrder, filter: &str, params: &[String]) -> ByName {
+        let (catalog, mut known) = (people(), schema::collations(&people()));
+        Arc::make_mut(&mut known).values_mut().for_each(|it| it.order = Ok(order.clone()));
+        let shape = Shape {
+            params: (1..).zip(params.iter().cloned()).collect(),
+            window: Window::new(Some("name".into()), Some("9")).unwrap(),
+            ..shape("people", filter, &[])
+        };
+        let (plan, params) = Query::parse(&shape).unwrap().plan(&catalog, &Collations::new(known)).unwrap();
+        ByName(plan, params)
+    }
+
+    fn order(&self) -> &Order {
+        self.0.window.as_ref().unwrap()
+    }
+
+    /// Whether its ordered read leaves out part of the order.
+    fn is_bounded(&self) -> bool {
+        self.0.selects[0].bounds(self.order(), &self.1) != Edge::outermost()
+    }
+
+    fn matches(&self, row: &Row) -> Result<bool, EvalError> {
+        self.0.selects[0].matches(row, &self.1, &NoSubqueries(&|_| {}))
+    }
 }
 
 fn array(items: impl Iterator<Item = String>) -> String {
@@ -69,16 +86,13 @@ fn a_seek_does_without_constants_that_are_costly_to_compare_and_still_has_their_
         ("name = ANY ($1)", vec![array((100..800).map(shorter))], &shorter(777)),
     ] {
         compared.store(0, Relaxed);
-        let plan = subset(&order, filter, &params);
+        let plan = ByName::new(&order, filter, &params);
+        assert!(!plan.is_bounded(), "the store would compare rows with the edges of {filter}");
         assert!(compared.load(Relaxed) < 1 << 20, "{compared:?} bytes for {filter}");
-        let seek = plan.seek().unwrap();
-        assert!(!seek.is_bounded(), "the store would compare rows with the edges of {filter}");
-        assert_eq!(plan.matches(&person(name), &|_| {}), Ok(true), "{filter}");
+        assert_eq!(plan.matches(&person(name)), Ok(true), "{filter}");
     }
 
-    let names = array((0..5000).map(|number| format!("somebody.{number}@example.com")));
-    assert_eq!(subset(&order, "name = ANY ($1)", &[names]).seek().unwrap().stretches.len(), 5000);
-    assert!(subset(&order, "name > $1", &[long]).seek().unwrap().is_bounded());
+    assert!(ByName::new(&order, "name > $1", &[long]).is_bounded());
 }
 
 /// One such comparison takes over a second, and a filter can ask for dozens on each row.
@@ -93,8 +107,8 @@ async fn a_filter_pays_for_the_characters_that_glibc_is_slow_to_find() {
     let report = describer.collation(&CollationId::Predefined("english".into())).await.unwrap();
     let order = reproduce(&report).unwrap();
     let test = |text: String| {
-        let plan = subset(&order, "name > $1", &[format!("a{text}b")]);
-        plan.matches(&person(&format!("A{text}B")), &|_| {}).map(drop)
+        let plan = ByName::new(&order, "name > $1", &[format!("a{text}b")]);
+        plan.matches(&person(&format!("A{text}B"))).map(drop)
     };
     for text in ["\u{20000}".repeat(400), "\u{fff}".repeat(600), "a\u{20000}".repeat(40_000)] {
         assert!(test(text).is_err_and(|error| error.0.contains("too much work")));
@@ -111,7 +125,7 @@ async fn a_filter_pays_for_the_characters_that_glibc_is_slow_to_find() {
 fn a_row_is_not_sorted_if_the_library_could_take_longer_over_it_than_a_filter_may() {
     let order = TextOrder::new("counting", Counting(Arc::default()));
     let name = format!("{}a", "1".repeat(2000)).repeat(100);
-    let is_sorted = subset(&order, "true", &[]).seek().unwrap().order.key(&person(&name)).is_ok();
+    let is_sorted = ByName::new(&order, "true", &[]).order().key(&person(&name)).is_ok();
     let steps = order.steps(&sv_model::value::Value::Text(name.into()));
     assert!(!is_sorted || steps < 32 << 20, "one comparison may take {steps} steps");
 }
@@ -156,8 +170,8 @@ async fn texts_that_glibc_is_slow_over_are_sorted_without_it_and_as_postgres_sor
             }
         }
         texts.sort_by(|a, b| order.sort(a, b));
-        let plan = subset(&order, "true", &[]);
-        assert!(texts.iter().map(|text| plan.seek().unwrap().order.key(&person(text)).unwrap()).is_sorted());
+        let plan = ByName::new(&order, "true", &[]);
+        assert!(texts.iter().map(|text| plan.order().key(&person(text)).unwrap()).is_sorted());
         let list = texts.join("','");
         let misplaced = format!(
             "SELECT 1 / (count(*) = 0)::int FROM generate_series(2, {}) n, (SELECT ARRAY['{list}'] texts) t
@@ -171,7 +185,7 @@ async fn texts_that_glibc_is_slow_over_are_sorted_without_it_and_as_postgres_sor
 #[test]
 fn a_text_that_is_too_long_for_one_turn_is_not_sorted() {
     let (order, name) = (TextOrder::new("counting", Counting(Arc::default())), "a".repeat(4 << 20));
-    let is_sorted = subset(&order, "true", &[]).seek().unwrap().order.key(&person(&name)).is_ok();
+    let is_sorted = ByName::new(&order, "true", &[]).order().key(&person(&name)).is_ok();
     let steps = order.steps(&sv_model::value::Value::Text(name.into()));
     assert!(!is_sorted || steps < 32 << 20, "one comparison may take {steps} steps");
 }

@@ -1,9 +1,9 @@
 //! Seeking in an order that ends in a primary key which the engine cannot order as Postgres does.
 
 use sv_model::{Catalog, Edge, Order, Row};
-use sv_query::{Collations, KeyChoice, Shape, Subset, Window};
+use sv_query::{Shape, Window};
 
-use crate::schema::{self, altered, collations, libc, shape};
+use crate::schema::{self, altered, libc, shape};
 
 /// The primary key is `(shop, code)`, and there is no library for the collation of `code`.
 fn prices(ty: &str) -> Catalog {
@@ -42,15 +42,6 @@ fn a_seek_finds_a_row_whose_key_is_spelled_or_ordered_otherwise_than_its_bytes()
         let (plan, params) = schema::plan(&catalog, &window(&filter)).unwrap();
         let order = plan.window.as_ref().unwrap();
         assert!(is_within(order, &plan.selects[0].bounds(order, &params), &row), "the window {filter}");
-
-        let (all, _) = schema::plan(&catalog, &shape("prices", "true", &[])).unwrap();
-        for order_by in [None, Some("shop DESC".into())] {
-            let subset = Subset { filter: Some(filter.clone()), order_by, ..Subset::default() };
-            let plan =
-                subset.plan(&all, KeyChoice::Any, &catalog, &Collations::new(collations(&catalog))).unwrap();
-            let seek = plan.seek().unwrap();
-            assert!(seek.stretches.iter().any(|it| is_within(&seek.order, it, &row)), "the subset {filter}");
-        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which queries are refused in a database whose time zone is not UTC.
 
 use sv_model::{Catalog, Clock};
-use sv_query::{Grouping, KeyChoice, Narrowing, Origin, Shape, Subset};
+use sv_query::{Grouping, Narrowing, Origin, Shape};
 
 use crate::schema::{catalog, plan, shape, table};
 
@@ -70,17 +70,14 @@ fn what_the_refusals_advise_is_accepted_and_so_is_all_that_needs_no_zone() {
 }
 
 #[test]
-fn a_clients_filter_an_aggregate_and_a_subset_are_refused_too() {
+fn a_clients_filter_and_an_aggregate_are_refused_too() {
     let (catalog, all, filter) =
         (in_zone(Some("Asia/Tokyo")), shape("t", "true", &[]), Some("at > day".into()));
-    let narrowing = Some(Narrowing { filter: filter.clone(), ..Narrowing::default() }.into());
+    let narrowing = Some(Narrowing { filter, ..Narrowing::default() }.into());
     let grouping = Grouping::new(Some("at::date AS it"), None, None).unwrap();
-    let (subset, whole) = (Subset { filter, ..Subset::default() }, plan(&catalog, &all).unwrap().0);
     for refusal in [
         plan(&catalog, &Shape { narrowing, ..all.clone() }).unwrap_err(),
         plan(&catalog, &Shape { grouping, ..all }).unwrap_err(),
-        subset.plan(&whole, KeyChoice::Any, &catalog, &Default::default()).unwrap_err(),
-        subset.plan(&whole, KeyChoice::OneColumn, &catalog, &Default::default()).unwrap_err(),
     ] {
         assert!(refusal.message.contains("Asia/Tokyo"), "{refusal}");
     }

@@ -95,7 +95,7 @@ impl Admitted {
         }
     }
 
-    /// Keeps the shape from joining before a position. Its client may have subsets that were read there.
+    /// Keeps the shape from joining before a position.
     pub fn joining_from(self, position: Position) -> Admitted {
         Admitted { earliest: self.earliest.max(position), ..self }
     }

@@ -15,7 +15,6 @@ mod placement;
 mod plans;
 mod requests;
 mod spares;
-mod subsets;
 mod tails;
 
 use std::collections::BTreeMap;

@@ -31,18 +31,11 @@ impl Edge {
             match request {
                 Request::Await(position) => state.await_position(shared.id, position),
                 Request::FirstSync(wanted, reply) => {
-                    let (edge, PageWanted { tab, user, at, after, .. }) = (self.clone(), *wanted);
+                    let (edge, PageWanted { tab, user, at, after }) = (self.clone(), *wanted);
                     let (at, or_later) =
                         if at == LATEST { (self.front.frontier(), true) } else { (at, false) };
                     tasks.spawn(async move {
-                        let call = |key| Call::FirstSync {
-                            key,
-                            user,
-                            at,
-                            or_later,
-                            after: after.clone(),
-                            wanted: u64::MAX,
-                        };
+                        let call = |key| Call::FirstSync { key, user, at, or_later, after: after.clone() };
                         _ = reply.send(
                             edge.ask(&shared, Priority::FirstSync, tab, call)
                                 .await

@@ -16,7 +16,6 @@ use crate::refusal::Refusal;
 use crate::requests::{CaughtUp, Request, SyncPage};
 use crate::serve::Serve;
 use crate::subscription::Subscription;
-use crate::subset::SubsetReader;
 use crate::tail::Found;
 use crate::wire::{Answer, Call, EventWriter, Reply, Start, Subscribed};
 use crate::witnesses::Purpose;
@@ -27,16 +26,13 @@ pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, t
     let (mut has_unreadable_group, mut source_bytes) = (false, 0);
     let is_note = matches!(call, Call::Notes(_));
     let outcome = match call {
-        Call::FirstSync { key, .. }
-        | Call::CatchUp { key, .. }
-        | Call::Hydrate(key)
-        | Call::PlanSubset { key, .. } => {
-            let Some((mut client, subset)) = session.lock().find(key) else { return Reply::NoSession };
+        Call::FirstSync { key, .. } | Call::CatchUp { key, .. } | Call::Hydrate(key) => {
+            let Some(mut client) = session.lock().find(key) else { return Reply::NoSession };
             client.tab = tab;
             if let Call::FirstSync { user, .. } = call {
                 client.user = user;
             }
-            let outcome = answer_for(serve, session, (&client, subset), call).await;
+            let outcome = answer_for(&client, call).await;
             has_unreadable_group = client.shared.has_unreadable_group.load(Relaxed);
             if client.tab.is_some() {
                 source_bytes = client.shared.source_bytes.swap(0, Relaxed);
@@ -52,7 +48,7 @@ pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, t
 
 async fn answer(serve: &Serve, session: &Mutex<Session>, mut call: Call) -> Result<Answer, Refusal> {
     let front = serve.front();
-    if let Call::Subscribe { shape, .. } | Call::PlanSubset { shape, .. } = &mut call {
+    if let Call::Subscribe { shape, .. } = &mut call {
         shape.name.iter_mut().for_each(|name| std::sync::Arc::make_mut(name).is_relayed = true);
     }
     match call {
@@ -85,7 +81,7 @@ async fn answer(serve: &Serve, session: &Mutex<Session>, mut call: Call) -> Resu
                 paths: shared.paths,
                 chosen_at: Position(shared.chosen_at.load(Relaxed)),
                 plan: OUTLINES.get(&shared.plan),
-                key: session.lock().take(client, None, tail_end),
+                key: session.lock().take(client, tail_end),
             }));
         }
         _ => unreachable!("the other calls have keys"),
@@ -93,49 +89,23 @@ async fn answer(serve: &Serve, session: &Mutex<Session>, mut call: Call) -> Resu
     Ok(Answer::Nothing)
 }
 
-async fn answer_for(
-    serve: &Serve,
-    session: &Mutex<Session>,
-    (client, reader): (&Client, Option<SubsetReader>),
-    call: Call,
-) -> Result<Answer, Refusal> {
-    let rows = |SyncPage { rows, more, .. }| Answer::Rows(rows, more);
-    let planned = match (call, reader) {
-        (Call::FirstSync { at, or_later: true, .. }, None) => {
+async fn answer_for(client: &Client, call: Call) -> Result<Answer, Refusal> {
+    match call {
+        Call::FirstSync { at, or_later: true, .. } => {
             client.reach(at).await?;
-            let SyncPage { at, rows, more } = client.first_sync(LATEST, None, None).await?;
-            return Ok(Answer::LaterRows(at, rows, more));
+            let SyncPage { at, rows, more } = client.first_sync(LATEST, None).await?;
+            Ok(Answer::LaterRows(at, rows, more))
         }
-        (Call::FirstSync { at, after, .. }, None) => {
-            return client.first_sync(at, after, None).await.map(rows);
+        Call::FirstSync { at, after, .. } => {
+            let SyncPage { rows, more, .. } = client.first_sync(at, after).await?;
+            Ok(Answer::Rows(rows, more))
         }
-        (Call::FirstSync { at, after, wanted, .. }, Some(mut reader)) => {
-            client.tab.iter().for_each(|tab| reader.charge_to(tab.clone()));
-            reader.act_for(client.user);
-            return reader.page(at, after, wanted).await.map(rows);
-        }
-        (Call::CatchUp { from, earlier_pages, .. }, _) => {
+        Call::CatchUp { from, earlier_pages, .. } => {
             let (events, reached) = catch_up(client, from.into(), earlier_pages).await?;
-            return Ok(Answer::Events(EventWriter::alone(&events), reached.into()));
+            Ok(Answer::Events(EventWriter::alone(&events), reached.into()))
         }
-        (Call::PlanSubset { shape, subset, at, .. }, None) => {
-            Some(serve.plan_subset(&shape, &Subscription::new(client.clone()), &subset, at).await?)
-        }
-        (Call::PlanSubset { shape, subset, at, .. }, Some(former)) => {
-            former.divert(serve, &shape, &subset, at).await?
-        }
-        _ => return Subscription::new(client.clone()).hydrate().await.map(|()| Answer::Nothing),
-    };
-    Ok(planned.map_or(Answer::Nothing, |reader| {
-        let (Subscription(client), since, chooses_groups) =
-            (reader.subscription(), reader.since(), reader.chooses_groups());
-        Answer::Subset {
-            paths: client.shared.paths,
-            since,
-            chooses_groups,
-            key: session.lock().take(client, Some(reader), None),
-        }
-    }))
+        _ => Subscription::new(client.clone()).hydrate().await.map(|()| Answer::Nothing),
+    }
 }
 
 /// The checks that admission makes of a client's history.

@@ -15,7 +15,6 @@ use crate::lane::Lane;
 use crate::outbox::{Key, Outbox, Unsent};
 use crate::refusal::Refusal;
 use crate::shared::Relayed;
-use crate::subset::SubsetReader;
 use crate::wire::{Condition, EventWriter, Frontiers, Note, SentRefusal, TailChange, Update};
 
 /// An update is sent this often even if there is no news.
@@ -42,7 +41,6 @@ enum Claim {
 
 struct Taken {
     client: Client,
-    subset: Option<Box<SubsetReader>>,
     claim: Claim,
     /// The edge's tail has every event through here.
     sent: Option<Position>,
@@ -97,34 +95,26 @@ impl Session {
         self.taken.len()
     }
 
-    pub fn take(&mut self, client: Client, subset: Option<SubsetReader>, tail_end: Option<Position>) -> Key {
+    pub fn take(&mut self, client: Client, tail_end: Option<Position>) -> Key {
         self.last_key += 1;
-        let subset = subset.map(Box::new);
-        self.taken.insert(
-            self.last_key,
-            Taken { client, subset, claim: Claim::None, sent: tail_end, is_live: false },
-        );
+        self.taken
+            .insert(self.last_key, Taken { client, claim: Claim::None, sent: tail_end, is_live: false });
         self.recent_keys.push_back((Instant::now(), self.last_key));
         self.last_key
     }
 
     /// What a call's key names.
-    pub fn find(&mut self, key: Key) -> Option<(Client, Option<SubsetReader>)> {
+    pub fn find(&mut self, key: Key) -> Option<Client> {
         self.note(key, Note::Follow);
-        self.taken.get(&key).map(|it| (it.client.clone(), it.subset.as_deref().cloned()))
+        self.taken.get(&key).map(|it| it.client.clone())
     }
 
     pub fn note(&mut self, key: Key, note: Note) {
-        let Some(Taken { client: Client { shared, .. }, subset, claim, sent, .. }) = self.taken.get_mut(&key)
-        else {
+        let Some(Taken { client: Client { shared, .. }, claim, sent, .. }) = self.taken.get_mut(&key) else {
             return;
         };
         let must_report = match note {
-            Note::Follow
-                if std::mem::replace(claim, Claim::Followed) == Claim::Followed || subset.is_some() =>
-            {
-                false
-            }
+            Note::Follow if std::mem::replace(claim, Claim::Followed) == Claim::Followed => false,
             Note::Follow => {
                 shared.relay_to(&self.outbox, key, Relayed::Changes);
                 true

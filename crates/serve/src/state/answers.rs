@@ -71,12 +71,12 @@ impl State {
         let (asker, tab, input) = match up {
             Request::Await(wanted) => return self.awaits.push(subscription, wanted),
             Request::FirstSync(wanted, reply) => {
-                let PageWanted { tab, user, at, after, subset } = *wanted;
+                let PageWanted { tab, user, at, after } = *wanted;
                 if after.is_none() {
                     is_allowed = is_allowed.and_then(|()| self.admit_query());
                 }
                 self.step(Input::ForUser(subscription, user));
-                (Asker::FirstSync(reply), tab, Input::FirstSync { request, subscription, at, after, subset })
+                (Asker::FirstSync(reply), tab, Input::FirstSync { request, subscription, at, after })
             }
             Request::CatchUp { from, earlier_pages, reply } => {
                 is_allowed = is_allowed.and_then(|()| self.check_scan_resumes(&shared, &from));

@@ -6,13 +6,12 @@
 mod events;
 mod refusals;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sv_model::{Catalog, Cursor, Epoch, Mark, Position, Row, SourceHistory, format};
-use sv_query::{Shape, Subset};
+use sv_query::Shape;
 
 pub(crate) use self::events::{EventReader, EventWriter, Events, ListId};
 pub(crate) use self::refusals::SentRefusal;
@@ -120,7 +119,6 @@ pub(crate) enum Call {
     },
     /// An edge has one such call in flight at a time, so notes keep their order.
     Notes(#[serde(with = "format::packed")] Vec<(Key, Note)>),
-    /// The key may be a subset's, of which so many rows are `wanted`.
     FirstSync {
         key: Key,
         user: u32,
@@ -129,7 +127,6 @@ pub(crate) enum Call {
         #[serde(default)]
         or_later: bool,
         after: Option<Cursor>,
-        wanted: u64,
     },
     CatchUp {
         key: Key,
@@ -137,25 +134,6 @@ pub(crate) enum Call {
         earlier_pages: u32,
     },
     Hydrate(Key),
-    /// With the key of a subset, it looks for other access paths than that one's.
-    PlanSubset {
-        key: Key,
-        shape: Box<Shape>,
-        #[serde(with = "SentSubset")]
-        subset: Subset,
-        at: Option<Position>,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Subset")]
-struct SentSubset {
-    filter: Option<String>,
-    params: BTreeMap<u32, String>,
-    order_by: Option<String>,
-    limit: Option<u64>,
-    offset: u64,
-    queryable_columns: Option<String>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -193,12 +171,6 @@ pub(crate) enum Answer {
     Rows(#[serde(with = "format::packed")] Vec<Row>, Option<Cursor>),
     LaterRows(Position, #[serde(with = "format::packed")] Vec<Row>, Option<Cursor>),
     Events(#[serde(with = "format::packed")] Events, SentProgress),
-    Subset {
-        key: Key,
-        paths: u64,
-        since: Position,
-        chooses_groups: bool,
-    },
 }
 
 #[derive(Serialize, Deserialize)]

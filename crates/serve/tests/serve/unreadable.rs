@@ -6,10 +6,7 @@ use std::time::Duration;
 
 use sv_model::{ColumnStatistics, Position, TableId};
 use sv_ports::Ingest;
-use sv_query::Subset;
-use sv_serve::{
-    Config, Handle, Received, Refusal, Resumption, ScanPolicy, Serve, Subscription, SubsetReader, admit,
-};
+use sv_serve::{Config, Handle, Received, Refusal, Resumption, ScanPolicy, Serve, Subscription, admit};
 use tokio::time::sleep;
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, put, visible_to};
@@ -229,26 +226,6 @@ async fn a_window_whose_group_grows_too_large_refetches_once_if_other_paths_can_
     world.commit((0..20).map(|id| put(TASKS, id, 7, 0)));
     let refusal = rejection(place).await.refusal;
     assert!(refusal.to_string().contains("the group is too large"), "{refusal}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_subset_is_tried_on_other_paths() {
-    let (world, shape) = (kestrel(), shape("tasks", "project = 7 AND assignee = 0"));
-    let serve = world.serve(Config::default()).await;
-    world.commit((0..20).map(|id| put(TASKS, id, id, 0)));
-    world.0.lock().most_group_rows = Some(10);
-    revise(&world, 1, |it| it.distinct = Some(10_000)).await;
-    revise(&world, 2, |it| it.distinct = Some(100_000_000)).await;
-    let subscription = serve.subscribe(&shape).await.unwrap();
-    let reader = serve.plan_subset(&shape, &subscription, &Subset::default(), None).await.unwrap();
-    let rows = async |reader: &SubsetReader| {
-        Ok::<_, Refusal>(
-            reader.page(subscription.head().max(reader.since()), None, u64::MAX).await?.rows.len(),
-        )
-    };
-    assert!(matches!(rows(&reader).await, Err(Refusal::Invalid(_))));
-    let other = reader.divert(&serve, &shape, &Subset::default(), None).await.unwrap().unwrap();
-    assert_eq!(rows(&other).await, Ok(1));
 }
 
 #[tokio::test(start_paused = true)]

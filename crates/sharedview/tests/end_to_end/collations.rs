@@ -26,7 +26,7 @@ async fn source(version: u32) -> Result<Postgres> {
 }
 
 fn having(environment: Environment) -> EngineOptions {
-    EngineOptions { environment, ..Default::default() }.with_subsets()
+    EngineOptions { environment, ..Default::default() }
 }
 
 /// The handle and offset of a client that has rows.
@@ -183,22 +183,11 @@ async fn a_cluster_sorts_by_text_and_breaks_ties_by_a_text_key() -> Result<()> {
     let options =
         ClusterOptions { nats_servers: 1, ingest: 1, store: 2, serve: 1, engine, ..Default::default() };
     let cluster = Cluster::start(&postgres.url(), options).await?;
-    let place = sync(&cluster.serve[0], &postgres, "true").await?;
-    for order in ["word", "label DESC", "list", "word COLLATE \"sv-x-icu\" DESC"] {
-        let subset = [
-            ("where", "true"),
-            ("subset__where", "word > 'B'"),
-            ("subset__order_by", order),
-            ("subset__limit", "5"),
-        ];
-        let words = ask(&cluster.serve[0], &subset, Some(&place)).await?.words()?;
-        assert_eq!(
-            words,
-            select(&postgres, &format!("WHERE word > 'B' ORDER BY {order}, id LIMIT 5")).await?,
-            "{order}"
-        );
-    }
-    for (order, filter) in [("word DESC", "word < 'e'"), ("list", "id > 'B'"), ("label", "true")] {
+    let by_word =
+        ["word", "label DESC", "list", "word COLLATE \"sv-x-icu\" DESC"].map(|order| (order, "word > 'B'"));
+    for (order, filter) in
+        by_word.into_iter().chain([("word DESC", "word < 'e'"), ("list", "id > 'B'"), ("label", "true")])
+    {
         let window = [("where", filter), ("order_by", order), ("limit", "3")];
         let mut words = ask(&cluster.serve[0], &window, None).await?.words()?;
         let mut expected = select(&postgres, &format!("WHERE {filter} ORDER BY {order}, id LIMIT 3")).await?;
@@ -240,26 +229,16 @@ async fn a_text_that_cannot_be_ordered_fails_only_the_shapes_that_admit_its_row(
             let mut expected = select(&postgres, &clauses).await?;
             let mut answers = Vec::new();
             for shape in [PUBLIC, ALL] {
-                let place = ask(node, &[("where", shape)], None).await?.place.expect("it has a handle");
-                let subset = [
-                    ("where", shape),
-                    ("subset__where", bound),
-                    ("subset__order_by", order),
-                    ("subset__limit", limit),
-                ];
                 let window =
                     [("where", &*format!("{shape} AND {bound}")), ("order_by", order), ("limit", limit)];
-                answers.push([ask(node, &subset, Some(&place)).await?, ask(node, &window, None).await?]);
+                answers.push(ask(node, &window, None).await?);
             }
-            let [subset, window] = &answers[0];
-            assert_eq!(subset.words()?, expected, "{clauses}");
-            let mut words = window.words()?;
+            let mut words = answers[0].words()?;
             words.sort();
             expected.sort();
             assert_eq!(words, expected, "{clauses}");
-            for Answer { status, body, .. } in &answers[1] {
-                assert_eq!(*status, 400, "{clauses}: {body}");
-            }
+            let Answer { status, body, .. } = &answers[1];
+            assert_eq!(*status, 400, "{clauses}: {body}");
         }
         postgres.execute(&hide(next_ids)).await?;
     }

@@ -12,14 +12,12 @@ use sv_testbed::{Process, Scratch, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 9] = [
+const FILES: [(&str, &str); 7] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
     ("ecosystem.mjs", include_str!("../../../../tests/clients/ecosystem.mjs")),
     ("libraries.mjs", include_str!("../../../../tests/clients/libraries.mjs")),
-    ("subset-rules.mjs", include_str!("../../../../tests/clients/subset-rules.mjs")),
-    ("tanstack.mjs", include_str!("../../../../tests/clients/tanstack.mjs")),
     ("tutorial.mjs", include_str!("../../../../tests/clients/tutorial.mjs")),
     ("until.mjs", include_str!("../../../../tests/clients/until.mjs")),
 ];

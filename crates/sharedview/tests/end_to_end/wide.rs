@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use sv_checker::{Query, Refetches, Transport, now};
-use sv_testbed::{EngineOptions, eventually};
+use sv_testbed::eventually;
 
 use crate::scene::{PATIENCE, Scene, catch_up};
 
@@ -102,23 +102,6 @@ async fn a_wide_column_that_an_absent_client_uses_is_logged_once() -> Result<()>
     assert!((0.5..1.05).contains(&copies), "{copies}");
     scene.commit_for_all(EDIT).await?;
     catch_up(&mut absent, scene.commit("UPDATE documents SET folder = 1 - folder").await?).await?;
-    assert_eq!(scene.judge().await?.refetches, 0);
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_subset_can_filter_on_a_column_that_was_omitted() -> Result<()> {
-    let mut scene = Scene::start_with(DOCUMENTS, EngineOptions::default().with_subsets()).await?;
-    scene.follow(&counters()).await?;
-    until_omitted(&scene).await?;
-    scene
-        .commit_for_all("UPDATE documents SET n = n + 1, body = CASE WHEN id = 3 THEN 'needle' ELSE body END")
-        .await?;
-    let subset =
-        [("offset", "now"), ("queryable_columns", "id,n,body"), ("subset__where", "body = 'needle'")];
-    let response = scene.ask("GET", &counters(), &subset).await?;
-    let (status, body) = (response.status(), response.text().await?);
-    assert!(status == 200 && body.matches(r#""id":"#).count() == 1 && body.contains(r#""id":"3""#), "{body}");
     assert_eq!(scene.judge().await?.refetches, 0);
     Ok(())
 }

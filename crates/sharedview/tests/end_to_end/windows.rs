@@ -9,9 +9,7 @@ use crate::scene::{Scene, TEAMS, header};
 
 #[tokio::test]
 async fn a_bad_window_is_told_what_to_do() -> Result<()> {
-    let scene =
-        Scene::start_with(TEAMS, EngineOptions::default().with_subsets().flag("--max-window-rows", 20))
-            .await?;
+    let scene = Scene::start_with(TEAMS, EngineOptions::default().flag("--max-window-rows", 20)).await?;
     let start = ("offset", "-1");
     for (parameters, words) in [
         (vec![start, ("limit", "5")], "`limit` needs an `order_by`"),
@@ -41,7 +39,7 @@ async fn a_bad_window_is_told_what_to_do() -> Result<()> {
         (vec![start, ("order_by", "id"), ("order_by", "title"), ("limit", "5")], "given twice"),
         (
             vec![start, ("order_by", "id"), ("limit", "5"), ("subset__where", "id = 60")],
-            "a window has no subsets",
+            "subsets are not supported",
         ),
     ] {
         let response = scene.ask("GET", &Query::all("tasks"), &parameters).await?;

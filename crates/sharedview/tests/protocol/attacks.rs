@@ -15,7 +15,6 @@ mod secrets;
 mod slips;
 mod slow_readers;
 mod smuggling;
-mod subsets;
 mod tokens;
 
 use std::sync::{Arc, Mutex};
@@ -202,7 +201,7 @@ async fn a_token_reaches_its_own_rows_and_nothing_else() {
         ("/v1/shapes/mine?offset=-1&wher%65=true", 200),
         ("/v1/shapes/mine?offset=-1&table=salaries", 400),
         ("/v1/shapes/mine?offset=-1&params[1]=2", 400),
-        ("/v1/shapes/mine?offset=-1&subset__where=owner=2+OR+true", 200),
+        ("/v1/shapes/mine?offset=-1&subset__where=owner=2+OR+true", 400),
         ("/v1/shapes/titled?offset=-1&title=mine&columns=id,owner", 400),
         ("/v1/shapes/titled?offset=-1&title=mine&title=theirs", 400),
         ("/v1/shapes/titled?offset=-1&title=theirs", 200),

@@ -22,7 +22,6 @@ fn clients_cannot_tell_an_edge_from_a_single_process() {
         "snapshots",
         "newcomers",
         "tokens",
-        "attacks::subsets",
         "narrowing",
         "opening",
         "hoarding",

@@ -19,7 +19,6 @@ mod messages;
 mod mistakes;
 mod operations;
 mod program;
-mod provisional;
 mod proxies;
 mod relays;
 mod scans;
@@ -74,7 +73,7 @@ impl World {
 fn options(flags: &[&str]) -> EngineOptions {
     EngineOptions {
         arguments: flags.iter().map(|flag| flag.to_string()).collect(),
-        ..EngineOptions::default().with_subsets()
+        ..EngineOptions::default()
     }
 }
 

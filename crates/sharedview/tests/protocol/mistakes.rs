@@ -36,7 +36,6 @@ async fn near_misses_of_our_parameters_are_refused_and_other_parameters_are_igno
         ("log", "LOG"),
         ("params[1]", "param[1] parms[1] Params[1] params params1"),
         ("subset__where", "subset_where subsetWhere"),
-        ("where", "subset__wher"),
     ] {
         for mistake in mistakes.split(' ') {
             let page = world.shape(&format!("table=tasks&offset=-1&{mistake}=x")).await;
@@ -46,7 +45,7 @@ async fn near_misses_of_our_parameters_are_refused_and_other_parameters_are_igno
     }
     for body in [r#"{"wher":"id = 1"}"#, r#"{"subset":{"orderBy":"id"}}"#] {
         let page = world.client.request("POST", "/v1/shape?table=tasks&offset=now", body).await;
-        assert!(page.status == 400 && page.text().contains("did you mean"), "{body}: {page:?}");
+        assert!(page.status == 400 && page.text().contains("subsets are not supported"), "{body}: {page:?}");
     }
     assert_eq!(world.client.request("DELETE", "/v1/shape?table=tasks&wher=id=1", "").await.status, 400);
 

@@ -12,8 +12,6 @@ use crate::client::{Events, Page};
 use crate::{TASKS, World, ids, many_tasks};
 
 const SHAPE: &str = "table=tasks";
-/// Its subsets' offsets are not provisional, or a restart of Postgres would be enough to refuse them.
-const CHANGES: &str = "table=tasks&log=changes_only&replica=full&expired_handle=none";
 const FLAGS: [&str; 3] = ["--insecure", "--page-bytes", "2000"];
 
 /// All that clients can have saved of one position.
@@ -111,28 +109,15 @@ impl Saved {
     }
 }
 
-/// The queries with which Electric's client goes on after it has had a new row, on an event stream and in a subset.
-async fn places_of_electrics_client(world: &World, id: u32) -> [String; 2] {
+/// The query with which Electric's client goes on after it has had a new row on an event stream.
+async fn place_of_electrics_client(world: &World, id: u32) -> String {
     let start = world.shape(&format!("{SHAPE}&offset=now")).await;
     let path = format!("/v1/shape?{SHAPE}&experimental_live_sse=true");
     // With two, a relay writes to them.
     let mut streams = [world.client.events(&path, &start).await, world.client.events(&path, &start).await];
     world.sql(&many_tasks(id..=id)).await;
     let position = position_after_a_change(&mut streams[1]).await.replace(' ', "+").replace('\t', "%09");
-    let events = format!("{SHAPE}&handle={}&offset={position}_0", start.header("electric-handle"));
-
-    // A subset that is the first to use its access path is read ahead of the offset.
-    world.shape(&format!("{SHAPE}&where=id={id}&offset=-1")).await;
-    let start = world.shape(&format!("{CHANGES}&offset=now")).await;
-    let subset = world.shape(&format!("{CHANGES}&{}&subset__where=id={id}", start.place())).await;
-    [
-        events,
-        format!(
-            "{CHANGES}&handle={}&offset={}",
-            start.header("electric-handle"),
-            subset.header("electric-offset")
-        ),
-    ]
+    format!("{SHAPE}&handle={}&offset={position}_0", start.header("electric-handle"))
 }
 
 async fn position_after_a_change(events: &mut Events) -> String {
@@ -154,7 +139,7 @@ fn copy(from: &Path, to: &Path) {
 #[tokio::test]
 async fn a_restore_that_only_clients_remember_is_noticed_by_their_witnesses() {
     let mut world = World::new(TASKS, &FLAGS).await;
-    let kept = places_of_electrics_client(&world, 99).await;
+    let kept = place_of_electrics_client(&world, 99).await;
     let before = Saved::after_a_commit(&world, 100).await;
     let (snapshot, folders) =
         (Scratch::new("snapshot").unwrap(), [world.engine.data_dir(), world.postgres.data_dir().into()]);
@@ -164,7 +149,7 @@ async fn a_restore_that_only_clients_remember_is_noticed_by_their_witnesses() {
     folders.iter().zip(&copies).for_each(|(folder, saved)| copy(folder, saved));
     world.postgres.resume();
     world.engine.restart().await.unwrap();
-    let [events, subset] = places_of_electrics_client(&world, 300).await;
+    let events = place_of_electrics_client(&world, 300).await;
     let undone = Saved::after_a_commit(&world, 200).await;
     assert_eq!(undone.handle, before.handle);
 
@@ -180,14 +165,9 @@ async fn a_restore_that_only_clients_remember_is_noticed_by_their_witnesses() {
     for _ in 0..2 {
         assert_eq!(undone.outcomes(&world).await, ["restored"; 6]);
         assert_eq!(before.outcomes(&world).await, ["served"; 6]);
-        let another = world.shape(&format!("{subset}&subset__where=id=2")).await;
-        for place in [&events, &subset, &format!("{CHANGES}&{}", another.place())] {
-            assert_eq!(world.shape(place).await.header("sharedview-refetch-reason"), "restored");
-        }
-        for place in &kept {
-            let page = world.shape(place).await;
-            assert_eq!(page.status, 200, "{place}: {page:?}");
-        }
+        assert_eq!(world.shape(&events).await.header("sharedview-refetch-reason"), "restored");
+        let page = world.shape(&kept).await;
+        assert_eq!(page.status, 200, "{page:?}");
         // The node had the restored history's commits in memory, and must now ask the store.
         world.engine.stop().await.unwrap();
         world.engine.restart().await.unwrap();

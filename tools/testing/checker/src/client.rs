@@ -1,7 +1,6 @@
 //! A client of the shape protocol that does as Electric's does, and records it all.
 
 mod member;
-mod subsets;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -11,12 +10,10 @@ use anyhow::{Context, Result, bail};
 use rand::seq::IteratorRandom;
 use reqwest::{RequestBuilder, Response};
 use serde::Deserialize;
-use tokio::task::JoinSet;
 
-pub use self::subsets::Loading;
 use crate::body::Body;
 use crate::record::Exchange;
-use crate::{Entry, Event, Micros, Position, Query, Recorder, Subset, now};
+use crate::{Entry, Event, Micros, Position, Query, Recorder, now};
 
 /// Electric's client gives up on a silent connection after this long.
 const SILENCE: Duration = Duration::from_secs(45);
@@ -88,12 +85,9 @@ impl Nodes {
             gzip: false,
             is_signed: false,
             place: Place::start(None),
-            expired: None,
             events: 0,
             rejected: false,
             places: None,
-            subsets: None,
-            open: JoinSet::new(),
             progress: Arc::default(),
         };
         client.record(Event::Start(query.clone()));
@@ -151,15 +145,11 @@ pub struct Client {
     gzip: bool,
     is_signed: bool,
     place: Place,
-    /// The handle that a client of subsets had at its last 409. Electric's client names it in all its later requests.
-    expired: Option<String>,
     events: usize,
     /// It got a status after which Electric's client does not ask again.
     rejected: bool,
     /// Each place that it has been at, and how many events it had by then.
     places: Option<Vec<(Place, usize)>>,
-    subsets: Option<(Arc<[Subset]>, Loading)>,
-    open: JoinSet<subsets::OpenSubset>,
     pub(crate) progress: Arc<Progress>,
 }
 
@@ -244,11 +234,8 @@ impl Client {
                 name: new_name(),
                 query: self.query.clone(),
                 place: Place { live: false, ..place.clone() },
-                expired: self.expired.clone(),
                 events: *events,
                 places: None,
-                subsets: self.subsets.clone(),
-                open: JoinSet::new(),
                 progress: Arc::default(),
                 ..*self
             };
@@ -279,13 +266,6 @@ impl Client {
 
     pub async fn follow(&mut self) -> std::convert::Infallible {
         while !self.rejected {
-            if self.subsets.is_some() && self.place.live {
-                let stay = Duration::from_millis(rand::random_range(20..2000));
-                if tokio::time::timeout(stay, self.request()).await.is_err() || rand::random_ratio(1, 10) {
-                    self.attempt(self.place.live).await;
-                }
-                continue;
-            }
             if self.habit != Habit::Resuming || !self.place.live {
                 self.request().await;
                 continue;
@@ -321,15 +301,9 @@ impl Client {
 
     /// One request, followed by a short pause if it failed.
     pub async fn request(&mut self) {
-        self.attempt(false).await;
-    }
-
-    async fn attempt(&mut self, wants_subset: bool) {
         self.stall().await;
         let (index, node) = self.nodes.choose(self.failed_node.take());
-        let is_subset = wants_subset || self.lacks_first_subsets();
-        let outcome = if is_subset { self.exchange_subset(node).await } else { self.exchange(node).await };
-        if let Err(error) = outcome {
+        if let Err(error) = self.exchange(node).await {
             self.failed_node = Some(index);
             self.record(Event::Failure(format!("{error:#}")));
             tokio::time::sleep(Duration::from_millis(rand::random_range(50..400))).await;
@@ -358,10 +332,8 @@ impl Client {
         sse: bool,
     ) -> impl Future<Output = Result<(Response, Box<Exchange>)>> + use<> {
         let Place { handle, offset, cursor, .. } = self.place.clone();
-        let log = if self.is_on_demand() { "changes_only" } else { "full" };
-        let mut parameters = vec![("log", log), ("offset", &offset)];
+        let mut parameters = vec![("log", "full"), ("offset", &offset)];
         parameters.extend(handle.as_deref().map(|handle| ("handle", handle)));
-        parameters.extend(self.expired.as_deref().map(|handle| ("expired_handle", handle)));
         if live {
             parameters.extend([("live", "true"), ("cursor", &cursor)]);
         }
@@ -435,11 +407,7 @@ impl Client {
     }
 
     fn start_again(&mut self, handle: Option<String>) {
-        let former = std::mem::replace(&mut self.place, Place::start(handle));
-        if self.is_on_demand() {
-            self.expired = former.handle.or(self.expired.take());
-            self.place.offset = "now".to_owned();
-        }
+        self.place = Place::start(handle);
         self.progress.position.store(0, Relaxed);
     }
 

@@ -21,12 +21,12 @@ mod query;
 mod record;
 
 pub use channel::{Carrier, Channel};
-pub use client::{Client, Habit, Loading, Nodes, Transport};
+pub use client::{Client, Habit, Nodes, Transport};
 pub use clients::Clients;
 pub use history::{Capture, History, migrate};
 pub use judge::{Kind, Limits, Report, Violation, judge};
 pub use notes::{NOTE, Notes, prepare_notes};
-pub use query::{Named, Query, Related, Subset};
+pub use query::{Named, Query, Related};
 pub use record::{Disturbance, Entry, Event, Micros, Record, Recorder, Refetches, now};
 
 /// A commit LSN.

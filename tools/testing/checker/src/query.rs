@@ -11,8 +11,6 @@ pub struct Query {
     pub full_replica: bool,
     /// A window's `order_by` and `limit`.
     pub window: Option<(String, u32)>,
-    /// The rows before the window, which only a subset can have.
-    pub skip: u32,
     /// If the client asks for an aggregate of the rows, the column that it groups by and the one that it adds up.
     pub grouped: Option<(String, String)>,
     /// It is set if the client asks for these rows by narrowing a named shape.
@@ -37,16 +35,6 @@ pub struct Named {
     pub token: String,
     /// The client's own filter. It is empty if there is none.
     pub predicate: String,
-}
-
-/// Some of a shape's rows, which a client asks for once.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Subset {
-    pub predicate: String,
-    pub params: Vec<String>,
-    /// Its `order_by` and `limit`.
-    pub first: Option<(String, u32)>,
-    pub skip: u32,
 }
 
 impl Query {
@@ -76,24 +64,12 @@ impl Query {
         Self { window: Some((order_by.to_owned(), limit)), ..self }
     }
 
-    /// The query whose result is this subset of its rows.
-    pub(crate) fn narrowed(&self, subset: &Subset) -> Self {
-        let own = Self { params: subset.params.clone(), ..Self::new(&self.table, &subset.predicate) };
-        let predicate = Some(format!("({}) AND ({})", self.condition(), own.condition()));
-        Self {
-            predicate,
-            params: Vec::new(),
-            window: subset.first.clone(),
-            skip: subset.skip,
-            ..self.clone()
-        }
-    }
-
     /// Narrows a named shape, which for that token is this query.
     pub fn narrowed_as(self, named: Named) -> Self {
         let predicate = if named.predicate.is_empty() { "true".to_owned() } else { named.predicate.clone() };
-        let subset = Subset { predicate, ..Subset::default() };
-        Self { named: Some(Box::new(named)), ..self.narrowed(&subset) }
+        let own = Self::new(&self.table, &predicate);
+        let predicate = Some(format!("({}) AND ({})", self.condition(), own.condition()));
+        Self { predicate, params: Vec::new(), window: None, named: Some(Box::new(named)), ..self }
     }
 
     /// Asks for this query's rows through a relation that has just the same.
@@ -146,7 +122,7 @@ impl Query {
     /// A window's `ORDER BY` and `LIMIT`, in which the table's primary key breaks ties. It is empty for any other shape.
     pub fn window_clause(&self, primary_key: &[String]) -> String {
         let clause = |(order_by, limit): &(String, u32)| {
-            format!("ORDER BY {order_by}, {} LIMIT {limit} OFFSET {}", primary_key.join(", "), self.skip)
+            format!("ORDER BY {order_by}, {} LIMIT {limit}", primary_key.join(", "))
         };
         self.window.as_ref().map(clause).unwrap_or_default()
     }

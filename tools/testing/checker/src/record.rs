@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{History, Query, Subset};
+use crate::{History, Query};
 
 /// Microseconds since 1970. Latencies are only as good as the agreement of the clients' clock with Postgres's.
 pub type Micros = u64;
@@ -40,14 +40,6 @@ pub enum Event {
     Messages(String),
     /// An event stream has said that its later messages are in the order of this handle.
     NewHandle(String),
-    /// The answer to a request for a subset. `reply` is its body if the status is 200.
-    Subset {
-        subset: Box<Subset>,
-        exchange: Box<Exchange>,
-        reply: String,
-        /// Whether the client has only changes, and goes on from the reply's offset.
-        is_adopted: bool,
-    },
     /// A channel takes the place of its live requests.
     InChannel {
         /// Whether the channel often reconnects by its own choice, and so may meet a silent node twice in a row.
@@ -134,8 +126,6 @@ pub enum Refetches {
     Using(Vec<(String, String)>),
     /// Those that were served after it began, and so may have seen what it undid.
     Served,
-    /// Those that held a provisional offset, if it began an incarnation. Nothing bounds the position of their rows.
-    Provisional,
     /// Those of the named shapes that have a [`Query::REVISION`]. In this disturbance that rose by one.
     Revised,
     /// Everybody, because the engine could not continue its log.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use sv_checker::{
     Capture, Disturbance, Event, History, Kind, Limits, Micros, NOTE, Position, Query, Record, Refetches,
-    Subset, judge, prepare_notes,
+    judge, prepare_notes,
 };
 use sv_testbed::Postgres;
 
@@ -138,44 +138,6 @@ async fn a_client_may_not_begin_in_an_abandoned_history() -> Result<()> {
 }
 
 #[tokio::test]
-async fn the_rows_that_subsets_leave_must_be_at_the_position_of_the_stream() -> Result<()> {
-    let postgres = Postgres::start().await?;
-    let history = history(&postgres).await?;
-    let at = history.transactions[0].committed_at;
-    // Each reply is right by itself. It has a task as it is after `read` commits, and an offset after `offset`.
-    let subset = |id: usize, read: usize, offset: usize| {
-        let offset = format!("{}_sTOKEN", position(&history, offset));
-        let metadata = json!({"position": position(&history, read).to_string()});
-        Event::Subset {
-            subset: Subset { predicate: format!("id = {id}"), ..Subset::default() }.into(),
-            exchange: serde_json::from_value(exchange(at, 200, "now", &offset)).unwrap(),
-            reply: json!({"metadata": metadata, "data": [row(id, if id == 1 { read } else { 0 })]})
-                .to_string(),
-            is_adopted: true,
-        }
-    };
-    let stream = |after: usize, through: usize| {
-        let updates = (after + 1..=through).map(|commits| update(&history, commits));
-        let messages = updates.chain([up_to_date(position(&history, through))]);
-        Event::Messages(Value::from_iter(messages).to_string())
-    };
-    let cases = [
-        (vec![subset(1, 2, 1), subset(2, 3, 1), stream(1, 3)], &[][..]),
-        (vec![subset(2, 3, 3), subset(1, 2, 1), stream(1, 3)], &[]),
-        // The second reply's offset takes the stream past a change to the first reply's row.
-        (vec![subset(1, 2, 2), subset(2, 3, 3), stream(3, 3)], &[Kind::Gap]),
-        // The client is told that it is up to date while it holds a later row.
-        (vec![subset(1, 3, 1), stream(1, 1)], &[Kind::WrongState]),
-        (vec![subset(2, 1, 1), stream(1, 2), subset(1, 4, 2), stream(2, 2)], &[Kind::WrongState]),
-    ];
-    for (index, (events, expected)) in cases.into_iter().enumerate() {
-        let record = record(&[&history], events.into_iter().map(|event| (at, event)).collect(), Vec::new());
-        assert_eq!(kinds(&postgres, &record).await?, expected, "case {index}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
 async fn only_a_failure_excuses_a_refusal_or_a_slow_first_sync() -> Result<()> {
     let postgres = Postgres::start().await?;
     let history = history(&postgres).await?;
@@ -264,27 +226,13 @@ async fn a_refetch_is_judged_by_when_the_client_was_given_its_place() -> Result<
     let history = history(&postgres).await?;
     let (at, later, needless) =
         (history.ended_at, history.ended_at + 2 * SECOND, &[Kind::NeedlessRefetch][..]);
-    // The start that the first 409 names ends with its epoch, while the subset is being read.
-    let slow_subset = |refetched_at| {
-        let metadata = json!({"position": history.end().to_string()});
-        let subset = Event::Subset {
-            subset: Subset { predicate: "id = 2".into(), ..Subset::default() }.into(),
-            exchange: serde_json::from_value(exchange(refetched_at, 200, "now", "1_sTOKEN")).unwrap(),
-            reply: json!({"metadata": metadata, "data": [row(2, 0)]}).to_string(),
-            is_adopted: true,
-        };
-        let first = [first_sync(at, &history, COMMITS), refetch(refetched_at, "restored")].concat();
-        [first, vec![(later, subset)], refetch(later, "epoch")].concat()
-    };
     // It has been sent a page of its catch-up since the history was lost.
     let page = |messages: Value, reason| {
         let page = vec![(later, Event::Messages(messages.to_string()))];
         [first_sync(at, &history, COMMITS), page, refetch(later, reason)].concat()
     };
     let cases = [
-        (slow_subset(at), Refetches::Epoch, &[][..]),
-        (slow_subset(later), Refetches::Epoch, needless),
-        (page(json!([]), "retention"), Refetches::Retention, &[]),
+        (page(json!([]), "retention"), Refetches::Retention, &[][..]),
         (page(json!([up_to_date(history.end())]), "retention"), Refetches::Retention, needless),
         (page(json!([]), "epoch"), Refetches::Epoch, needless),
     ];

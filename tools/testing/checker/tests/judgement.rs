@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use serde_json::{Value, json};
 use sv_checker::{
-    Capture, Disturbance, Event, History, Kind, Limits, NOTE, Query, Record, Refetches, Subset, judge,
-    migrate, prepare_notes,
+    Capture, Disturbance, Event, History, Kind, Limits, NOTE, Query, Record, Refetches, judge, migrate,
+    prepare_notes,
 };
 use sv_testbed::Postgres;
 
@@ -349,129 +349,11 @@ async fn a_window_is_judged_in_the_order_of_postgres() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_subset_must_be_the_answer_at_the_position_that_it_names() -> Result<()> {
-    let postgres = Postgres::start().await?;
-    let history = ordered_history(&postgres).await?;
-    let [middle, end] = [0, 1].map(|index| history.transactions[index].position);
-    // The second row of the subset is 3 at the start, 1 in the middle, and 4 at the end.
-    let cases = [
-        (true, (middle, middle, middle), 1, &[][..]),
-        (true, (middle, middle, end), 4, &[]),
-        (true, (middle, middle, middle), 4, &[Kind::WrongSubset]),
-        (true, (middle, middle, end), 1, &[Kind::WrongSubset]),
-        // The stream would pass over a change to the client's rows, or to those of the reply.
-        (true, (1, middle, middle), 1, &[Kind::Gap]),
-        (true, (middle, middle, 1), 3, &[Kind::Gap]),
-        (false, (1, middle, middle), 1, &[]),
-        (false, (1, middle, middle), 2, &[Kind::WrongSubset]),
-    ];
-    for (is_adopted, (asked_at, answered_at, read_at), id, expected) in cases {
-        let exchange = serde_json::from_value(json!({
-            "node": "a", "handle": "h", "offset": format!("{asked_at}_0"), "live": false, "sse": false, "gzip": false,
-            "status": 200, "refusal": "", "headers": {"electric-offset": format!("{answered_at}_sTOKEN")},
-        }))?;
-        let subset = Subset {
-            predicate: "id > $1".into(),
-            params: vec!["0".into()],
-            first: Some(("title".into(), 1)),
-            skip: 1,
-        };
-        let reply = json!({ "metadata": { "position": read_at.to_string() }, "data": [task(&history, None, "insert", id)] }).to_string();
-        let mut events = vec![
-            Event::Start(Query::all("tasks")),
-            Event::Subset { subset: subset.into(), exchange, reply, is_adopted },
-        ];
-        events.extend(match is_adopted {
-            true => {
-                [Event::Messages(json!([task(&history, Some(1), "insert", 4), up_to_date(end)]).to_string())]
-            }
-            false => [Event::Left],
-        });
-        let events = events.into_iter().map(|event| (history.transactions[1].committed_at, event)).collect();
-        let record = Record { clients: [("one".to_owned(), events)].into(), ..record(&history, &vec![]) };
-        assert_eq!(kinds(&postgres, &record).await?, expected, "{is_adopted} {asked_at} {answered_at} {id}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_new_incarnation_excuses_a_refetch_only_from_a_provisional_offset() -> Result<()> {
-    let postgres = Postgres::start().await?;
-    let history = ordered_history(&postgres).await?;
-    let [middle, end] = [0, 1].map(|index| history.transactions[index].position);
-    let exchange = |status: u16, handle: &str, offset: &str, reason: &str| {
-        let headers = json!({
-            "electric-handle": "new", "electric-offset": format!("{middle}_sTOKEN"),
-            "content-type": "application/json", "sharedview-refetch-reason": reason,
-        });
-        let exchange = json!({
-            "node": "a", "handle": handle, "offset": format!("{middle}_{offset}"), "live": false, "sse": false,
-            "gzip": false, "status": status, "refusal": r#"[{"headers":{"control":"must-refetch"}}]"#, "headers": headers,
-        });
-        serde_json::from_value(exchange).unwrap()
-    };
-    let subset = |(read_at, handle): (u64, &str)| Event::Subset {
-        subset: Subset { predicate: "id = 0".into(), ..Subset::default() }.into(),
-        exchange: exchange(200, handle, "0", ""),
-        reply: json!({ "metadata": { "position": read_at.to_string() }, "data": [] }).to_string(),
-        is_adopted: true,
-    };
-    let needless = &[Kind::NeedlessRefetch][..];
-    let cases = [
-        ((end, "h"), "restored", Refetches::Provisional, &[][..]),
-        ((middle, "h"), "restored", Refetches::Provisional, needless),
-        ((middle, "h.due"), "restored", Refetches::Provisional, &[]),
-        ((end, "h"), "subset_start", Refetches::None, needless),
-        ((end, "h"), "retention", Refetches::Provisional, needless),
-        ((end, "h"), "restored", Refetches::None, needless),
-    ];
-    for (read_at, reason, refetches, expected) in cases {
-        let events = [
-            Event::Start(Query::all("tasks")),
-            subset((middle, "h")),
-            Event::Messages(json!([up_to_date(middle)]).to_string()),
-            subset(read_at),
-            Event::Response(exchange(409, "h", "sTOKEN", reason)),
-            Event::Refetch,
-            Event::Left,
-        ];
-        let (from, until) = (history.began_at, history.began_at + SECOND);
-        let mut record = Record {
-            clients: [("one".to_owned(), events.map(|event| (from, event)).into())].into(),
-            histories: vec![history.clone()],
-            disturbances: vec![Disturbance { from, until, refetches, ..Default::default() }],
-        };
-        assert_eq!(kinds(&postgres, &record).await?, expected, "{read_at:?} {reason}");
-        // Once the stream has answered, the offset is no longer provisional.
-        let mut answered = record.clients["one"].clone();
-        answered.swap(2, 3);
-        let unanswered = record.clients.insert("one".to_owned(), answered).unwrap();
-        assert!(kinds(&postgres, &record).await?.contains(&Kind::NeedlessRefetch), "{reason}");
-        // Nor does a restart excuse it if the stream has given a handle since.
-        record
-            .clients
-            .insert("one".to_owned(), unanswered.into_iter().map(|(_, it)| (until + 1, it)).collect());
-        assert_eq!(kinds(&postgres, &record).await?, needless, "{reason}");
-        record.clients.get_mut("one").unwrap().iter_mut().for_each(|(at, _)| *at = from);
-        // Nor without a subset.
-        record.clients.get_mut("one").unwrap().remove(3);
-        assert_eq!(kinds(&postgres, &record).await?, needless, "{reason}");
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_response_may_leave_its_client_behind_only_to_say_once_that_changes_are_due() -> Result<()> {
+async fn a_response_may_not_leave_its_client_behind() -> Result<()> {
     let postgres = Postgres::start().await?;
     let history = history(&postgres).await?;
     let broken = &[Kind::Protocol][..];
-    let cases = [
-        ("h", "h.due", &[][..]),
-        ("h", "h", broken),
-        ("h", "other", broken),
-        ("h.due", "h.due", broken),
-        ("h.due", "h", broken),
-    ];
+    let cases = [("h", "h", broken), ("h", "other", broken)];
     for (handle, next, expected) in cases {
         let exchange = json!({
             "node": "a", "handle": handle, "offset": "1_0", "live": false, "sse": false, "gzip": false, "status": 200,

@@ -2,7 +2,7 @@
 //! time into the round, so that the engine may have left it out of its log by then.
 
 use rand::{Rng, rngs::StdRng};
-use sv_checker::{Query, Subset};
+use sv_checker::Query;
 
 const ROWS: u32 = 300;
 const SHELVES: u32 = 30;
@@ -33,18 +33,17 @@ pub fn narrow(number: u32) -> Query {
     shelves(number).columns(&["id", "shelf", "views"])
 }
 
-/// The ways in which a query can use a wide column. A subset uses it only if its shape may.
-pub fn using(part: u32, way: u32) -> (Query, Vec<Subset>) {
+/// The ways in which a query can use a wide column.
+pub fn using(part: u32, way: u32) -> Query {
     let (column, narrow) = (format!("part_{part}"), narrow(part + way));
     let selecting = narrow.clone().columns(&["id", "views", &column]);
-    let query = match (part + way) % 5 {
+    match (part + way) % 5 {
         0 => selecting,
         1 => Query { predicate: Some(format!("shelf < $1 + 5 AND {column} < '8'")), ..narrow },
         2 => selecting.first(3, &format!("{column} DESC")),
         3 => Query { full_replica: true, ..selecting },
-        _ => return (selecting, vec![Subset { predicate: format!("{column} > '4'"), ..Subset::default() }]),
-    };
-    (query, Vec::new())
+        _ => Query { predicate: Some(format!("shelf = $1 AND {column} > '4'")), ..selecting },
+    }
 }
 
 /// `count` is how many writes came before. Every 1,500 there is a burst that is enough for a column to be left out.

@@ -1,9 +1,9 @@
-//! A table that is read in order, through windows and subsets, and written by transactions that Postgres streams.
+//! A table that is read in order, through windows, and written by transactions that Postgres streams.
 //!
 //! Its sort keys have many ties, NULLs, and text that C, libc and ICU each order differently.
 
 use rand::{Rng, rngs::StdRng};
-use sv_checker::{Query, Subset};
+use sv_checker::Query;
 
 use crate::documents::ADMINISTRATORS;
 
@@ -41,7 +41,7 @@ pub fn schema() -> String {
     )
 }
 
-/// A filter, to put a window or subsets on.
+/// A filter, to put a window on.
 pub fn shape(number: u32) -> Query {
     let open = "(SELECT open_board FROM card_access WHERE reader = $1)";
     let filter = |predicate: &str| Query::new("cards", predicate).param(number / 7 % MEMBERS);
@@ -75,21 +75,6 @@ pub fn window(number: u32) -> Query {
 pub fn aggregate(number: u32) -> Query {
     let (by, of) = [("word", "stars"), ("stars", "id"), ("board", "stars")][number as usize % 3];
     shape(number).grouped(by, of)
-}
-
-pub fn subsets(number: u32) -> Vec<Subset> {
-    let subset = |predicate: &str, params: &[&str], first: Option<u32>, skip| Subset {
-        predicate: predicate.to_owned(),
-        params: params.iter().map(|&param| param.to_owned()).collect(),
-        first: first.map(|limit| (ORDERS[(number + limit) as usize % ORDERS.len()].to_owned(), limit)),
-        skip,
-    };
-    vec![
-        subset("true = true", &[], Some(20), 0),
-        subset("stars = $1 OR stars IS NULL", &["3"], None, 0),
-        subset("word < $1 AND board < $2", &["Zebra", "40"], Some(7), 3),
-        subset("id = ANY ($1) OR badge > $2", &["{1,2,3,60,61,62,120}", "item 20"], Some(100), 0),
-    ]
 }
 
 pub fn write(random: &mut StdRng) -> String {

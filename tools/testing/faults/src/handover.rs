@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use sv_checker::{Capture, Clients, Disturbance, Entry, Limits, Recorder, Refetches, now};
+use sv_checker::{Capture, Clients, Disturbance, Entry, Limits, Recorder, now};
 use sv_testbed::{Engine, EngineOptions, Postgres, eventually, libraries};
 use tokio::time::sleep;
 
@@ -56,8 +56,7 @@ pub async fn run(
     let capture = Capture::begin(&postgres.url()).await?;
     let options = EngineOptions { environment: libraries::environment()?, ..EngineOptions::default() };
     let shapes = Shapes::new()?;
-    let mut options =
-        shapes.given_to(options).with_subsets().flag("--database-url", Role::url(&[postgres.port()]));
+    let mut options = shapes.given_to(options).flag("--database-url", Role::url(&[postgres.port()]));
     let disk = cuts_power.then(|| Disk::attach(&mut options)).transpose()?;
     let active = Engine::start_with(options.flag("--drain-notice", "0s")).await?;
     let standby =
@@ -142,11 +141,8 @@ impl Pair {
         };
         eventually(&format!("recovery from {what}"), RECOVERY, is_recovered).await?;
         let starts = [take_starts(&mut self.active), take_starts(&mut self.standby)].concat();
-        // An ingester begins an incarnation if its machine has restarted.
-        let refetches = if self.disk.is_some() { Refetches::Provisional } else { Refetches::None };
         let standby = Some(self.standby.url());
-        let disturbance =
-            Disturbance { what, from, until: now(), refetches, starts, standby, ..Disturbance::default() };
+        let disturbance = Disturbance { what, from, until: now(), starts, standby, ..Disturbance::default() };
         self.recorder.write(&Entry::Disturbance(disturbance));
         sleep(CALM).await;
         Ok(())

@@ -1,7 +1,7 @@
 //! Queries that have one text, and whose constants give them different plans. And rows that are in very many groups.
 
 use rand::{Rng, rngs::StdRng};
-use sv_checker::{Query, Subset};
+use sv_checker::Query;
 
 const FOLDERS: u32 = 600;
 const READERS: u32 = 200;
@@ -51,12 +51,6 @@ pub fn queries() -> Vec<Query> {
     queries.push(with("folders", "$1 = ANY (readers) AND kind <> 'secret'", &["2500"]));
     queries.push(with("folders", "readers && $1", &[&list(40)]).first(5, "kind DESC"));
     queries
-}
-
-/// Subsets of all the pages, which overlap.
-pub fn subsets() -> Vec<Subset> {
-    let subset = |predicate: &str| Subset { predicate: predicate.to_owned(), ..Subset::default() };
-    ["id < 200", "folder < 100", "route LIKE '/hr/%'", "id >= 100 AND id < 300"].map(subset).into()
 }
 
 pub fn write(random: &mut StdRng) -> String {

@@ -40,7 +40,7 @@ use crate::round::{Outcome, RECOVERY};
 use crate::timetable::Timetable;
 use crate::workload::Workload;
 
-/// How much longer than a change a first sync or a subset may take.
+/// How much longer than a change a first sync may take.
 const FIRST_SYNC: Duration = Duration::from_secs(8);
 
 /// `run` does it all on this machine. The other commands are its parts, for a cluster that runs elsewhere.

@@ -343,17 +343,6 @@ impl Episode {
         self.faults.iter().all(|fault| fault.is_free())
     }
 
-    /// Whether Postgres restarts, or no ingester is left that remembers the last broadcast.
-    fn begins_an_incarnation(&self) -> bool {
-        use {Down::*, Fault::*};
-        self.faults.iter().any(|fault| {
-            matches!(
-                fault,
-                CrashPostgres | RestartPostgres | Promote(_) | Restore(_) | Outage(Site | Ingesters)
-            ) || matches!(fault, PowerCut(Machines::Postgres | Machines::Ingesters | Machines::Everything))
-        })
-    }
-
     pub fn times_only_channels(&self, has_edges: bool) -> bool {
         self.faults.iter().filter(|fault| !(has_edges && fault.is_hidden_by_edges())).any(|fault| {
             matches!(
@@ -414,7 +403,6 @@ impl Episode {
         let is_trimmed = std::env::vars().any(|(name, _)| name.starts_with("SHAREDVIEW_REPLAY_"));
         let copies_lost = self.faults.iter().filter(|fault| fault.loses_a_copy()).count();
         all.extend((is_trimmed && copies_lost > 1).then_some((Refetches::Retention, Some(1))));
-        all.extend(self.begins_an_incarnation().then_some((Refetches::Provisional, None)));
         all
     }
 }

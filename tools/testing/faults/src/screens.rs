@@ -1,8 +1,8 @@
-//! The clients that use windows, aggregates, subsets, channels and wide columns.
+//! The clients that use windows, aggregates, channels and wide columns.
 
 use std::time::Duration;
 
-use sv_checker::{Carrier, Channel, Clients, Habit, Loading, Nodes, Query, Subset};
+use sv_checker::{Carrier, Channel, Clients, Habit, Nodes, Query};
 
 use crate::everyday::application;
 use crate::workload::Workload;
@@ -31,30 +31,24 @@ pub fn subscribe(clients: &mut Clients, nodes: &Nodes, count: u32, span: Duratio
         Workload::add_with_every_habit(clients, nodes, &query, number);
     }
 
-    let mut add_browsing = |query: &Query, subsets: &[Subset], number: u32, delay| {
-        for (loading, shift) in [(Loading::OnDemand, 0), (Loading::Progressive, 1)] {
-            let client = Workload::client(nodes, query, number + shift).with_subsets(subsets, loading);
-            clients.add_later(client, delay);
-        }
-    };
-    let urgent = Subset { predicate: "priority > $1".into(), params: vec!["4".into()], ..Subset::default() };
-    let of_tasks = [Subset { first: Some(("title DESC".into(), 5)), skip: 2, ..urgent.clone() }, urgent];
     for number in 0..(count / 3).max(7) {
         let query = Query { full_replica: true, ..cards::shape(number) };
-        add_browsing(&query, &cards::subsets(number), number, UNWATCHED + span * (number % 3) / 3);
-        add_browsing(&Workload::query(number * 19), &of_tasks, number, UNWATCHED);
+        for shift in [0, 1] {
+            clients.add_later(
+                Workload::client(nodes, &query, number + shift),
+                UNWATCHED + span * (number % 3) / 3,
+            );
+            clients
+                .add_later(Workload::client(nodes, &Workload::query(number * 19), number + shift), UNWATCHED);
+        }
     }
 
     for (part, way) in (0..articles::PARTS).flat_map(|part| [0, 1, 2].map(|way| (part, way))) {
-        let (query, subsets) = articles::using(part, way);
+        let query = articles::using(part, way);
         // The first to use a column has it to itself for a while.
         let delay = UNWATCHED + span * (part * 2 + way.min(1)) / (articles::PARTS * 2);
         let client = Workload::client(nodes, &query, part + way);
-        let client = match (&subsets[..], way) {
-            ([], 2) => client.with_habit(Habit::Resuming),
-            ([], _) => client,
-            _ => client.with_subsets(&subsets, Loading::OnDemand),
-        };
+        let client = if way == 2 { client.with_habit(Habit::Resuming) } else { client };
         clients.add_later(client, delay);
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
-use sv_checker::{Client, Clients, Habit, Loading, Nodes, Query, Transport};
+use sv_checker::{Client, Clients, Habit, Nodes, Query, Transport};
 use sv_testbed::connect;
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, watch};
 use tokio::task::JoinSet;
@@ -45,7 +45,7 @@ pub struct Workload {
     /// Clients connect to two edges. One takes the place of the third serve node, and so suffers that node's faults.
     #[arg(long)]
     pub edges: bool,
-    /// Adds the requests behind past bugs: queries that look alike, rows in many groups, and concurrent first subsets.
+    /// Adds the requests behind past bugs: queries that look alike, and rows in many groups.
     #[arg(skip)]
     pub is_awkward: bool,
     /// Whether the nodes have the campaign's secret, key and file of shapes.
@@ -186,7 +186,6 @@ impl Workload {
             for number in 1..=30 {
                 let query = Query { full_replica: number % 2 == 0, ..Query::all("pages") };
                 let client = Self::client(nodes, &query, number);
-                let client = client.with_subsets(&lookalikes::subsets(), Loading::Concurrent);
                 clients.add_later(client, span * number / 30);
             }
         }
@@ -214,7 +213,7 @@ impl Workload {
         queries.extend((0..6).map(|_| documents::query(rand::random_range(0..1000))));
         queries.extend((0..6).map(|_| cards::window(rand::random_range(0..40))));
         queries.extend((0..3).map(|_| screens::task_window(rand::random_range(0..20))));
-        queries.extend([articles::narrow(0), articles::using(0, 0).0]);
+        queries.extend([articles::narrow(0), articles::using(0, 0)]);
         queries.extend(application::queries());
         queries.extend(library::sleepers_queries().into_iter().filter(|_| self.has_named_shapes));
         queries.shuffle(&mut rand::rng());

@@ -100,7 +100,7 @@ impl World {
         let (mut machines, mut postgres_proxies, mut standby_proxies) = (Vec::new(), Vec::new(), Vec::new());
         for node in NODES {
             let (machine, options) = Machine::new()?;
-            let mut options = shapes.given_to_a_peer(options.with_subsets());
+            let mut options = shapes.given_to_a_peer(options);
             // So that a change of indexes or statistics revises the access paths within an episode.
             options.environment.push(("SHAREDVIEW_STATISTICS_INTERVAL".to_owned(), "2s".to_owned()));
             options.environment.extend(libraries::environment()?);
@@ -113,7 +113,7 @@ impl World {
             match node {
                 Node::Store(_) => cluster.store.push(cluster.spawn_with("store", options)?),
                 Node::Serve(2) if workload.edges => {
-                    let mut spared = shapes.given_to_a_peer(EngineOptions::default().with_subsets());
+                    let mut spared = shapes.given_to_a_peer(EngineOptions::default());
                     spared.environment.extend(libraries::environment()?);
                     cluster.edge.push(cluster.spawn_with("edge", spared)?);
                     cluster.serve.push(cluster.spawn_with("edge", options)?);

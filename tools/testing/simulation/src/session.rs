@@ -32,8 +32,6 @@ pub fn channels(serve: Serve) -> LocalChannels {
         // A channel needs none of the rest.
         channel_origins: Vec::new(),
         ticket_lifetime: None,
-        electric_subsets: false,
-        subset_rewind: Duration::ZERO,
         first_sync_bytes: 0,
         page_bytes: 0,
         cache_max_age: Duration::ZERO,

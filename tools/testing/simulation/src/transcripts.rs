@@ -80,15 +80,7 @@ impl Transcripts {
 fn before_a_channel_names_a_new_handle_a_transaction_may_be_in_either_order() {
     let (epoch, incarnation, since) = Default::default();
     let (identity, table) = (sv_serve::Identity { epoch, query: 0, version: 0, since }, sv_model::TableId(1));
-    let [old, new] = [1, 2].map(|paths| Handle {
-        identity,
-        incarnation,
-        table,
-        salt: 0,
-        paths,
-        takes_upserts: false,
-        seal: None,
-    });
+    let [old, new] = [1, 2].map(|paths| Handle { identity, incarnation, table, salt: 0, paths, seal: None });
     let mut transcripts = Transcripts::default();
     let mut fits = |handles, ids: [i64; 3]| {
         transcripts

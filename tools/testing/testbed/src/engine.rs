@@ -41,12 +41,6 @@ impl EngineOptions {
         self.arguments.push(name.to_owned());
         self
     }
-
-    /// Turns on `--electric-subsets`.
-    pub fn with_subsets(mut self) -> Self {
-        self.environment.push(("SHAREDVIEW_ELECTRIC_SUBSETS".into(), "true".into()));
-        self
-    }
 }
 
 /// Its port and data directory stay the same through restarts. When it is dropped the end of its log is

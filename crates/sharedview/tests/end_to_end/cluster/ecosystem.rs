@@ -46,13 +46,3 @@ async fn every_library_follows_moves_while_nodes_are_killed() -> Result<()> {
 async fn behind_nginx_they_are_as_exact_and_their_requests_collapse() -> Result<()> {
     run("ecosystem.mjs", "nginx", small().engine).await
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn tanstack_db_is_right_in_every_mode_while_nodes_are_killed() -> Result<()> {
-    run("tanstack.mjs", "haproxy", small().engine.with_subsets()).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn each_rule_for_subsets_wins_a_race_that_is_lost_without_it() -> Result<()> {
-    run("subset-rules.mjs", "haproxy", small().engine.with_subsets()).await
-}

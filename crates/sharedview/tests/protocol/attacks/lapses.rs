@@ -79,7 +79,6 @@ async fn a_stream_resumes_after_a_lapse_unless_something_existed_only_then() {
         let forged =
             format!("/v1/shapes/docs?handle={}&offset={meanwhile}_0", pages[0].header("electric-handle"));
         assert_eq!(returned.get(&forged).await.status, 409);
-        assert!(!returned.get(&format!("{forged}&subset__where=true")).await.text().contains("complaint"));
         let resumed = returned.get(&format!("{}&{}", cases[6].0, pages[6].place())).await;
         for handle in [&pages[6], &resumed].map(|page| page.header("electric-handle")) {
             let place = format!("handle={handle}&offset={}", pages[6].header("electric-offset"));
@@ -124,27 +123,6 @@ async fn tokens_that_follow_each_other_leave_no_lapse() {
         let place = format!("handle={handle}&offset={}&live=true", first.header("electric-offset"));
         assert!(bearer(&world, token).get(&format!("{path}{place}")).await.text().contains("complaint"));
     }
-}
-
-/// Electric's client names the offer that its last stream had as its expired handle, however long ago that was.
-#[tokio::test]
-async fn a_new_stream_of_subsets_inherits_no_lapse() {
-    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY]).await;
-    let path = "/v1/shapes/docs?log=changes_only";
-    let subset = format!("{path}&subset__where=true&offset=now");
-    bearer(&world, &token(get_current_timestamp(), 3600)).get(&subset).await;
-    let former = bearer(&world, &token(get_current_timestamp(), LIFETIME)).get(&subset).await;
-    complain_after_expiry(&world, get_current_timestamp()).await;
-
-    let returned = bearer(&world, &signed(KEY.as_bytes(), json!({ "org": "acme" })));
-    let answer = async |to: &Page, expired: &Page| {
-        let [handle, expired] = [to, expired].map(|page| page.header("electric-handle"));
-        returned.get(&format!("{subset}&handle={handle}&expired_handle={expired}")).await
-    };
-    let offer = returned.get(&format!("{subset}&expired_handle={}", former.header("electric-handle"))).await;
-    let rows = answer(&answer(&offer, &former).await, &offer).await;
-    let next = returned.get(&format!("{path}&{}", rows.place())).await;
-    assert!(next.status == 200 && !next.text().contains("complaint"), "{next:?}");
 }
 
 /// A client's rows, by their relation and key.

@@ -173,19 +173,6 @@ async fn explain_gives_the_plan_and_the_refusals_that_a_client_gets() {
 }
 
 #[tokio::test]
-async fn a_subset_that_chooses_its_own_keys_pays_for_their_bytes_under_a_lookup_too() {
-    let shapes = r#"
-        limits = { source_bytes_per_user = "4MB" }
-        shapes.open = { table = "issues", where = "points <> 7" }"#;
-    let tracker = format!("{TRACKER}; UPDATE issues SET body = repeat('x', 20000000) WHERE id = 5");
-    let (world, _file) = world_with(shapes, &tracker, &["--jwt-secret", KEY]).await;
-    let me = user(&world, json!({}));
-    let many = Vec::from_iter((10_000..11_000).map(|id| id.to_string())).join(",");
-    let path = format!("/v1/shapes/open?offset=-1&where=id+IN+({many})&subset__where=label=5");
-    assert_eq!([me.get(&path).await.status, me.get(&path).await.status], [200, 429]);
-}
-
-#[tokio::test]
 async fn a_clients_time_filter_needs_an_index_that_finds_a_range() {
     let tables =
         "CREATE TABLE visits (id int PRIMARY KEY, owner int, sorted timestamptz, hashed timestamptz);
@@ -200,4 +187,43 @@ async fn a_clients_time_filter_needs_an_index_that_finds_a_range() {
     assert_eq!(get("sorted").await.status, 200);
     let refusal = get("hashed").await;
     assert!(refusal.status == 400 && format!("{refusal:?}").contains("B-tree"), "{refusal:?}");
+}
+
+/// Label 0 has a third of the rows, and each other label has one. On average, a label is so the better key.
+const SKEWED: &str = "
+    CREATE TABLE notes (id int PRIMARY KEY, label int, folder int, body text);
+    CREATE INDEX ON notes (label); CREATE INDEX ON notes (folder);
+    INSERT INTO notes SELECT n, CASE WHEN n <= 10000 THEN 0 ELSE n END, n % 300, repeat('x', 100)
+        FROM generate_series(1, 30000) n;
+    ANALYZE notes";
+
+#[tokio::test]
+async fn a_group_that_is_too_large_refuses_no_request_that_another_key_can_serve() {
+    let shapes = r#"
+        [shapes.notes]
+        table = "notes"
+        where = "label = $1 AND folder = 7"
+        params = [{ request = "label" }]
+
+        [shapes.noted]
+        table = "tasks"
+        where = "id IN (SELECT id FROM notes WHERE label = $1 AND folder = 1)"
+        params = [{ request = "label" }]
+    "#;
+    let (mut world, _file) =
+        world_with(shapes, SKEWED, &["--jwt-secret", KEY, "--group-bytes", "200KiB"]).await;
+    // A refused read uses up its user's budget, so each first sync has a user of its own.
+    let [a, b] = ["a", "b"].map(|name| user(&world, json!({ "sub": name })));
+    let page = a.get("/v1/shapes/notes?label=0&offset=-1&where=id%3C700").await;
+    assert_eq!(page.status, 200, "{}", page.text());
+    assert_eq!(ids(&page.messages()), [7, 307, 607]);
+
+    let first = b.get("/v1/shapes/noted?label=0&offset=-1").await;
+    assert_eq!(ids(&first.messages()), [1]);
+    world.sql("UPDATE tasks SET title = 'changed' WHERE id = 1").await;
+    // The node forgets that budget, and that it has loaded this user's views.
+    world.engine.stop().await.unwrap();
+    world.engine.restart().await.unwrap();
+    let live = b.get(&format!("/v1/shapes/noted?label=0&{}&live=true", first.place())).await;
+    assert_eq!(live.status, 200, "{}", live.text());
 }

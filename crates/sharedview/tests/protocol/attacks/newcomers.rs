@@ -12,8 +12,7 @@ use crate::{World, ids};
 const SHAPES: &str = "shapes.docs = { table = 'docs', where = 'org = $1', params = [{ claim = 'org' }] }";
 const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, org text, body text); CREATE INDEX ON docs (org);
     INSERT INTO docs VALUES (1, 'acme', 'welcome'), (2, 'acme', 'salaries'), (3, 'acme', 'agenda')";
-const FLAGS: [&str; 7] =
-    ["--jwt-secret", KEY, "--ticket-lifetime", "5m", "--electric-subsets", "--page-bytes", "1"];
+const FLAGS: [&str; 6] = ["--jwt-secret", KEY, "--ticket-lifetime", "5m", "--page-bytes", "1"];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Way {
@@ -85,7 +84,7 @@ fn edited(handle: &str, edit: impl FnOnce(&mut Vec<u8>)) -> String {
 }
 
 #[tokio::test]
-async fn no_feed_subset_or_channel_goes_back_before_its_stream_began() {
+async fn no_feed_or_channel_goes_back_before_its_stream_began() {
     for way in [Way::Token, Way::Proxy, Way::Ticket] {
         let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
         let before = delete_the_salaries(&world, way).await;
@@ -105,19 +104,6 @@ async fn no_feed_subset_or_channel_goes_back_before_its_stream_began() {
                 let refused = newcomer.get(&format!("{place}{mode}")).await;
                 assert_eq!(refused.header("sharedview-refetch-reason"), reason, "{way:?} {mode}");
             }
-            let from_note = format!("log=changes_only&offset=-1&handle={handle}.{position}");
-            for query in [format!("log=full&{place}"), format!("log=changes_only&{place}"), from_note] {
-                let subset = newcomer.get(&format!("{query}&subset__where=true")).await;
-                assert!(
-                    subset.text().contains("welcome") && !subset.text().contains("salaries"),
-                    "{subset:?}"
-                );
-                if let Some(next) =
-                    Some(subset.place()).filter(|_| !subset.header("electric-handle").is_empty())
-                {
-                    assert!(!newcomer.get(&next).await.text().contains("salaries"), "{way:?} {query}");
-                }
-            }
             page.headers.insert("electric-handle", handle.parse().unwrap());
             page.headers.insert("electric-offset", earlier.parse().unwrap());
             for cursor in [None, Some(position)] {
@@ -129,7 +115,7 @@ async fn no_feed_subset_or_channel_goes_back_before_its_stream_began() {
 }
 
 #[tokio::test]
-async fn nor_does_a_page_or_the_start_that_is_offered_for_subsets() {
+async fn nor_does_a_page() {
     let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
     let earlier_page = Member::new(&world, Way::Token, "owner").get("offset=-1").await;
     delete_the_salaries(&world, Way::Token).await;
@@ -138,15 +124,6 @@ async fn nor_does_a_page_or_the_start_that_is_offered_for_subsets() {
     let place =
         format!("handle={}&offset={}", now.header("electric-handle"), earlier_page.header("electric-offset"));
     assert_eq!(newcomer.get(&place).await.header("sharedview-refetch-reason"), "too_old");
-
-    // A client that names an expired handle would otherwise be offered a start that is ten seconds back.
-    for expired in ["anything", now.header("electric-handle"), earlier_page.header("electric-handle")] {
-        let query = format!("log=changes_only&offset=-1&subset__where=true&expired_handle={expired}");
-        let offer = newcomer.get(&query).await;
-        let (handle, note) = offer.header("electric-handle").split_once('.').unwrap();
-        let start = note.split_once('-').unwrap().0;
-        assert_eq!(ids(&newcomer.get(&format!("handle={handle}&offset={start}_0")).await.messages()), [0; 0]);
-    }
 }
 
 #[tokio::test]
@@ -164,70 +141,18 @@ async fn a_member_resumes_across_a_restart_and_with_a_new_token_or_ticket() {
     }
 }
 
-impl Member {
-    async fn subset(&self, place: &str) -> Page {
-        self.get(&format!("log=changes_only&subset__where=true&{place}")).await
-    }
-
-    /// Asks for the subset again, with the handle that a response gave.
-    async fn answer(&self, to: &Page, expired: &str, offset: &str) -> Page {
-        let handle = to.header("electric-handle");
-        self.subset(&format!("offset={offset}&handle={handle}&expired_handle={expired}")).await
-    }
-}
-
-/// Electric's client takes the handle of a 409, and keeps the offset that another subset has given it meanwhile.
-#[tokio::test]
-async fn an_offer_that_comes_late_costs_no_refetch() {
-    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
-    let member = Member::new(&world, Way::Token, "owner");
-    let offer = member.subset("offset=now").await;
-    let (confirmed, first) = (member.answer(&offer, "", "now").await, offer.header("electric-handle"));
-    let rows = member.answer(&confirmed, first, "now").await;
-    delete_the_salaries(&world, Way::Token).await;
-    let late = member.subset("offset=now").await;
-    let settled = member.answer(&late, first, "now").await;
-    for (last, expired) in [(&late, first), (&settled, late.header("electric-handle"))] {
-        let reply = member.answer(last, expired, rows.header("electric-offset")).await;
-        assert_eq!(ids(&member.get(&format!("log=changes_only&{}", reply.place())).await.messages()), [2]);
-    }
-}
-
-/// The second late offer pushes the first offer, and with it the only seal that covers the offset, out of `expired_handle`.
-#[tokio::test]
-#[should_panic(expected = "two late offers cost a refetch: too_old")]
-async fn known_issue_two_offers_that_come_late_cost_no_refetch() {
-    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS).await;
-    let member = Member::new(&world, Way::Token, "owner");
-    let offer = member.subset("offset=now").await;
-    let (confirmed, first) = (member.answer(&offer, "", "now").await, offer.header("electric-handle"));
-    let rows = member.answer(&confirmed, first, "now").await;
-    delete_the_salaries(&world, Way::Token).await;
-    let (second, third) = (member.subset("offset=now").await, member.subset("offset=now").await);
-    assert_eq!(member.answer(&second, first, "now").await.status, 409);
-    let reply = member.answer(&third, second.header("electric-handle"), rows.header("electric-offset")).await;
-    let stream = member.get(&format!("log=changes_only&{}", reply.place())).await;
-    assert!(
-        stream.status == 200,
-        "two late offers cost a refetch: {}",
-        stream.header("sharedview-refetch-reason")
-    );
-    assert_eq!(ids(&stream.messages()), [2]);
-}
-
 /// The node cannot hear of this delete, since it is visible long before Postgres flushes it.
 #[tokio::test]
 async fn a_stream_does_not_begin_within_its_nodes_lag() {
-    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS[..5]).await;
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS[..4]).await;
     world.sql("ALTER SYSTEM SET wal_writer_delay = '10s'").await;
     world.sql("SELECT pg_reload_conf()").await;
-    let subset = "offset=-1&subset__where=true";
-    let starts = ["offset=-1", "offset=now", subset, &format!("log=changes_only&{subset}")];
+    let starts = ["offset=-1", "offset=now", "offset=-1&log=changes_only"];
     for way in [Way::Token, Way::Proxy, Way::Ticket] {
         for start in starts {
             world.sql("INSERT INTO docs VALUES (2, 'acme', 'salaries') ON CONFLICT DO NOTHING").await;
             let owner = Member::new(&world, Way::Proxy, "owner");
-            while !owner.get(subset).await.text().contains("salaries") {}
+            while !owner.get("offset=-1").await.text().contains("salaries") {}
             world.sql("SET synchronous_commit = off; DELETE FROM docs WHERE id = 2").await;
 
             // The same user comes each time, with a token that is newer than the delete.
@@ -236,12 +161,7 @@ async fn a_stream_does_not_begin_within_its_nodes_lag() {
                 newcomer.client = user(&world, json!({ "sub": "newcomer", "org": "acme", "jti": start }));
             }
             let first = newcomer.get(start).await;
-            let place = match first.header("electric-handle").split_once('.') {
-                Some((handle, offer)) => {
-                    format!("handle={handle}&offset={}_0", offer.split_once('-').unwrap().0)
-                }
-                None => first.place(),
-            };
+            let place = first.place();
             world.sql("UPDATE docs SET body = body || '!' WHERE id = 3").await;
             let changes = newcomer.get(&format!("{place}&live=true")).await;
             assert!(!first.text().contains("salaries"), "{way:?} {start}");
@@ -311,7 +231,7 @@ async fn nor_does_a_proxys_window_grow_into_the_past_of_a_larger_one() {
 /// A subscription of an epoch that has ended gives its beginning as its head. Other nodes may still be in that epoch.
 #[tokio::test]
 async fn a_stream_whose_wait_is_ended_by_a_new_epoch_is_not_signed_for_the_old_one() {
-    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS[..5]).await;
+    let (world, _file) = world_with(SHAPES, DOCS, &FLAGS[..4]).await;
     let before = delete_the_salaries(&world, Way::Proxy).await;
     let locker = world.postgres.connect().await.unwrap();
     // The stream stops at a write to a catalog, and its check meets this lock.
@@ -324,10 +244,10 @@ async fn a_stream_whose_wait_is_ended_by_a_new_epoch_is_not_signed_for_the_old_o
             FROM pg_replication_slots; COMMIT";
         locker.batch_execute(end).await.unwrap();
     };
-    let (first, ()) = tokio::join!(newcomer.get("log=changes_only&offset=1_0&handle=unknown"), end_the_epoch);
+    let (first, ()) = tokio::join!(newcomer.get("log=changes_only&offset=now"), end_the_epoch);
     if first.status != 503 {
-        let number = |text: &str| text.split(['-', '_']).next().unwrap().parse::<u64>().unwrap();
-        let start = number(first.header("electric-handle").split_once('.').unwrap().1);
+        let number = |text: &str| text.split('_').next().unwrap().parse::<u64>().unwrap();
+        let start = number(first.header("electric-offset"));
         assert!(start > number(before.header("electric-offset")), "{first:?}");
     }
 }

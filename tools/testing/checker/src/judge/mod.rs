@@ -1,7 +1,6 @@
 //! Compares a record with the oracle's answers.
 
 mod far_behind;
-mod held;
 mod protocol;
 mod refetches;
 mod refusals;
@@ -9,7 +8,6 @@ mod report;
 mod revisions;
 mod staleness;
 mod stream;
-mod subsets;
 mod timed;
 mod timing;
 mod totals;
@@ -20,14 +18,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use self::held::Held;
 use self::refetches::{Place, Spent};
 pub use self::report::{Kind, Report, Violation};
 use self::stream::{Message, Stream, Verdict, require, unsealed};
-use self::subsets::Results;
 use self::timing::calm_time;
 use crate::oracle::{self, Step};
-use crate::{Disturbance, Event, Micros, Query, Record, Subset};
+use crate::{Disturbance, Event, Micros, Query, Record};
 
 const THREADS: usize = 8;
 
@@ -40,7 +36,7 @@ type Orders<'a> = HashMap<(*const Step, Arc<str>), (u64, &'a str)>;
 pub struct Limits {
     /// The longest that a change may take to arrive, not counting disturbances, first syncs or time away.
     pub latency: Duration,
-    /// The same for a first sync or a subset, if they are timed.
+    /// The same for a first sync, if those are timed.
     pub first_sync: Option<Duration>,
     /// Whether a node may answer 429 or 5xx though nothing has failed, as it should if its machine is overloaded.
     pub allows_refusals: bool,
@@ -67,18 +63,9 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
     }
     // The clients of one query are judged on one thread, so that they can be compared.
     clients.sort_by_key(|(_, number, ..)| number % THREADS);
-    let mut subsets = HashSet::new();
-    for (_, number, _, events) in &clients {
-        subsets.extend(events.iter().filter_map(|(_, event)| Some((*number, subset_of(event)?))));
-    }
-    let subsets = Vec::from_iter(subsets);
-    let narrowed: Vec<_> = subsets.iter().map(|(number, subset)| queries[*number].narrowed(subset)).collect();
-    let asked: Vec<_> = queries.iter().chain(&narrowed).collect();
+    let asked = Vec::from_iter(&queries);
     let answers =
         oracle::answers(oracle_url, &record.histories, &asked).await.context("the oracle failed")?;
-    let results_of =
-        |index: usize| answers.iter().map(|steps| Results::new(asked[index], &steps[index])).collect();
-    let subsets: HashMap<_, Vec<_>> = subsets.into_iter().zip((queries.len()..).map(results_of)).collect();
 
     let abandoned_at = &staleness::abandoned_at(&record.histories)[..];
 
@@ -104,11 +91,6 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
                 limits,
             };
             report.merge(case.judge(events, &mut orders));
-            for (index, (_, event)) in events.iter().enumerate() {
-                let Some(subset) = subset_of(event) else { continue };
-                let verdict = subsets::check(&events[index..], &subsets[&(*number, subset)]);
-                report.violations.extend(case.violation(verdict, &events[..=index]));
-            }
         }
         report
     };
@@ -128,10 +110,6 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
     report.disturbances = record.disturbances.iter().map(|d| (d.from, d.what.clone())).collect();
     report.disturbances.sort();
     Ok(report)
-}
-
-fn subset_of(event: &Event) -> Option<&Subset> {
-    if let Event::Subset { subset, .. } = event { Some(subset) } else { None }
 }
 
 /// What is needed to judge one client.
@@ -161,7 +139,6 @@ struct Reading<'a> {
     right_events: usize,
     /// Whether it ended with a refetch that is allowed because the client was too far behind.
     was_far_behind: bool,
-    held: Held,
 }
 
 impl<'a> Case<'a> {
@@ -192,16 +169,8 @@ impl<'a> Case<'a> {
                 *report.refetches_by_reason.entry(reason.to_owned()).or_default() += 1;
                 let mut verdict = match reading.was_far_behind {
                     true => Ok(()),
-                    false => self.excuse_refetch(
-                        session,
-                        Place::of(session, began_at, &reading, is_slow),
-                        &mut spent,
-                    ),
+                    false => self.excuse_refetch(session, Place::of(session, &reading, is_slow), &mut spent),
                 };
-                if verdict.is_err() && self.explains_provisional_refetch(session) {
-                    report.provisional_refetches += 1;
-                    verdict = Ok(());
-                }
                 if is_last {
                     verdict = verdict.and(Err((Kind::NoRecovery, "it ended with a refetch".to_owned())));
                 }
@@ -371,7 +340,6 @@ impl<'a> Reading<'a> {
                 let (mut messages, mut received) = (parse(json)?, Vec::new());
                 messages.retain(|message| message.concerns(stream.query));
                 stream.receive(&messages, *at, &mut received)?;
-                self.held.receive(&messages, &stream.rows)?;
                 self.received.extend(received.into_iter().map(|step| (*at, step)));
                 if messages.last().is_some_and(Message::is_up_to_date) {
                     self.live_since.get_or_insert(*at);
@@ -394,14 +362,6 @@ impl<'a> Reading<'a> {
             Event::NewHandle(handle) => {
                 self.report.new_handles += 1;
                 stream.handle = unsealed(handle);
-            }
-            Event::Subset { exchange, reply, is_adopted, .. } if exchange.status == 200 => {
-                self.report.subsets += 1;
-                if *is_adopted {
-                    self.held.load(exchange, reply);
-                    held::start(events).into_iter().for_each(|position| stream.begin_without_rows(position));
-                    stream.note_subset();
-                }
             }
             Event::Joined(handle) => stream.join(handle),
             Event::Shown(rows) => require!(*rows == stream.rows, WrongState, "the library shows {rows:?}"),

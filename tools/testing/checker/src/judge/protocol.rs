@@ -29,11 +29,7 @@ pub(super) fn check(exchange: &Exchange, up_to_date: bool, was_invalid: bool) ->
             rule(!(*sse && *gzip) || encoding.is_some(), "a stream is not gzipped")?;
             let stays = !moved || header("electric-offset").is_some_and(|it| is_plain_spelling(it, offset));
             rule(!*sse || stays, "a stream must open at the request's offset")?;
-            // One that says that changes are due moves its client on by the handle, so the next may not say so again.
-            let [was_due, is_due] = [handle.as_ref(), header("electric-handle")]
-                .map(|it| it.is_some_and(|it| it.ends_with(".due")));
-            rule(!(was_due && is_due), "changes are still only due")?;
-            rule(*live || moved || up_to_date || is_due, "it neither advances nor is up to date")
+            rule(*live || moved || up_to_date, "it neither advances nor is up to date")
         }
         409 => {
             rule(header("electric-handle").is_some_and(|new| Some(new) != handle.as_ref()), "no new handle")?;
@@ -48,12 +44,12 @@ pub(super) fn check(exchange: &Exchange, up_to_date: bool, was_invalid: bool) ->
     }
 }
 
-/// A stream spells its position and witness in the plain way, if they came in a subset's token or with white space for bits.
+/// A stream spells its position and witness in the plain way, if they came with white space for bits.
 fn is_plain_spelling(plain: &str, offset: &str) -> bool {
     let Some((position, Ok(witness))) = plain.split_once('_').map(|(at, rest)| (at, rest.parse::<u64>()))
     else {
         return false;
     };
     let padding = format!("{witness:053b}").replace('0', " ").replace('1', "\t");
-    offset.starts_with(&format!("{position}_s")) || offset == format!("{position}{padding}_0")
+    offset == format!("{position}{padding}_0")
 }

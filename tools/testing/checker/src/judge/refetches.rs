@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::stream::Verdict;
-use super::{Case, Events, Kind, Reading, subsets};
+use super::{Case, Events, Kind, Reading};
 use crate::{Disturbance, Event, Micros, Refetches};
 
 /// The reasons are those of docs/protocol.md.
@@ -24,16 +24,12 @@ pub(super) struct Place {
 }
 
 impl Place {
-    /// `began_at` is the time of the client's start, or of its previous refetch.
-    pub fn of(session: &Events, began_at: Micros, reading: &Reading, is_slow: bool) -> Self {
+    pub fn of(session: &Events, reading: &Reading, is_slow: bool) -> Self {
         let last = |test: &dyn Fn(&str) -> bool| {
             let is_wanted = |event: &Event| matches!(event, Event::Messages(json) if test(json));
             session.iter().rfind(|(_, event)| is_wanted(event)).map(|(at, _)| *at)
         };
         let heard_at = last(&|_| true);
-        // A client of subsets takes its start from the previous 409, however long its first subset then takes.
-        let has_subsets = session.iter().any(|(_, it)| matches!(it, Event::Subset { is_adopted: true, .. }));
-        let start = if has_subsets { began_at } else { session[0].0 };
         let last_commit = reading.received.last().map(|(_, step)| step.committed_at);
         let since = match reason_of(session) {
             _ if is_slow => last_commit,
@@ -41,7 +37,7 @@ impl Place {
             Some("retention") => last(&|json| json.contains(r#""control":"up-to-date""#)).max(last_commit),
             _ => heard_at,
         };
-        Self { since: since.unwrap_or(start), heard_at: heard_at.unwrap_or(session[0].0) }
+        Self { since: since.unwrap_or(session[0].0), heard_at: heard_at.unwrap_or(session[0].0) }
     }
 }
 
@@ -86,7 +82,7 @@ impl Case<'_> {
 
     fn is_concerned(&self, disturbance: &Disturbance, place: &Place) -> bool {
         match &disturbance.refetches {
-            Refetches::None | Refetches::Provisional => false,
+            Refetches::None => false,
             Refetches::Reading(table) => self.query.reads(table),
             Refetches::Using(columns) => columns.iter().any(|(table, column)| self.query.uses(table, column)),
             Refetches::Revised => self.query.is_revised(),
@@ -94,20 +90,11 @@ impl Case<'_> {
             Refetches::Epoch | Refetches::Retention | Refetches::All => true,
         }
     }
-
-    pub(super) fn explains_provisional_refetch(&self, session: &Events) -> bool {
-        let (Some(since), Some((at, _))) = (subsets::provisional_since(session), session.last()) else {
-            return false;
-        };
-        self.disturbances
-            .iter()
-            .any(|d| d.refetches == Refetches::Provisional && d.from <= *at && since <= d.until)
-    }
 }
 
 fn can_give(refetches: &Refetches, reason: &str) -> bool {
     match refetches {
-        Refetches::None | Refetches::Provisional => false,
+        Refetches::None => false,
         Refetches::Reading(_) | Refetches::Using(_) => OF_A_MIGRATION.contains(&reason),
         Refetches::Served | Refetches::Epoch => OF_A_RESTORE.contains(&reason),
         Refetches::Revised => OF_A_REVISION.contains(&reason),

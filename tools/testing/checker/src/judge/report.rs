@@ -19,8 +19,6 @@ pub enum Kind {
     ChangeOfAbsentKey,
     WrongTxid,
     WrongOldValue,
-    /// A subset's rows were not Postgres's at the position that its reply names.
-    WrongSubset,
     /// Two clients of one query got a transaction's messages in different orders, or numbered differently.
     Unrepeatable,
     /// A request that was not live ended in an up-to-date that was behind its node, or behind the node's start. Or a
@@ -66,7 +64,6 @@ pub struct Report {
     pub channel_states: usize,
     /// Those of named, narrowed, related, revised and timed queries.
     pub states_of: BTreeMap<&'static str, usize>,
-    pub subsets: usize,
     pub changes: usize,
     pub responses: usize,
     pub gzipped: usize,
@@ -77,8 +74,6 @@ pub struct Report {
     pub refetches_by_reason: BTreeMap<String, usize>,
     /// The refetches that were allowed because the client was too far behind.
     pub far_behind: usize,
-    /// Those that were allowed only because an incarnation began while the client's offset was provisional.
-    pub provisional_refetches: usize,
     /// From commit to receipt, in order, of the transactions that met no disturbance on their way.
     #[serde(skip)]
     pub calm_latencies: Vec<Micros>,
@@ -101,14 +96,12 @@ impl Report {
         for (reason, count) in other.refetches_by_reason {
             *self.refetches_by_reason.entry(reason).or_default() += count;
         }
-        self.subsets += other.subsets;
         self.changes += other.changes;
         self.responses += other.responses;
         self.gzipped += other.gzipped;
         self.new_handles += other.new_handles;
         self.failed_requests += other.failed_requests;
         self.refetches += other.refetches;
-        self.provisional_refetches += other.provisional_refetches;
         self.far_behind += other.far_behind;
         self.calm_latencies.extend(other.calm_latencies);
         other.slowest_during.iter().for_each(|(what, latency)| self.note_latency_during(what, *latency));
@@ -145,11 +138,8 @@ impl fmt::Display for Report {
         } = self;
         writeln!(f, "{transactions} transactions, {queries} queries, {clients} clients")?;
         writeln!(f, "{states} states and {changes} changes checked")?;
-        let Self { window_states, channel_states, subsets, .. } = self;
-        writeln!(
-            f,
-            "{window_states} states were of windows, {channel_states} in channels; {subsets} subsets checked"
-        )?;
+        let Self { window_states, channel_states, .. } = self;
+        writeln!(f, "{window_states} states were of windows, {channel_states} in channels")?;
         writeln!(f, "states by kind of query: {:?}", self.states_of)?;
         let reasons = &self.refetches_by_reason;
         writeln!(
@@ -157,11 +147,7 @@ impl fmt::Display for Report {
             "{responses} responses, {failed_requests} failed requests, {refetches} refetches: {reasons:?}"
         )?;
         writeln!(f, "{} of the refetches were of clients that were too far behind", self.far_behind)?;
-        writeln!(
-            f,
-            "{} were of provisional offsets from an earlier incarnation",
-            self.provisional_refetches
-        )?;
+
         writeln!(f, "{} responses were gzipped, and {} changed a handle", self.gzipped, self.new_handles)?;
         let [median, p99, slowest] = [0.5, 0.99, 1.0].map(|quantile| self.calm_latency(quantile) / 1000);
         let count = self.calm_latencies.len();

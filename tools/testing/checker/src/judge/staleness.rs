@@ -118,9 +118,7 @@ impl Case<'_> {
     /// to notice that, and a node that started later has none.
     pub(super) fn earliest_history(&self, session: &Events) -> usize {
         let first = session.iter().find_map(|(_, event)| match event {
-            Event::Response(exchange) | Event::Subset { exchange, .. } if exchange.status == 200 => {
-                Some((&exchange.node, exchange.sent_at?))
-            }
+            Event::Response(exchange) if exchange.status == 200 => Some((&exchange.node, exchange.sent_at?)),
             _ => None,
         });
         let Some((node, sent_at)) = first else { return 0 };

@@ -65,15 +65,6 @@ impl Message {
             (Some(related), None) => self.headers.related == related.number,
         }
     }
-
-    /// Changes rows as a client does that holds only some of its shape's.
-    pub fn apply_to(&self, rows: &mut BTreeMap<String, Values>) {
-        match self.headers.operation.as_deref() {
-            Some("delete") => drop(rows.remove(&self.key)),
-            Some(_) => rows.entry(self.key.clone()).or_default().extend(self.value.clone()),
-            None => {}
-        }
-    }
 }
 
 pub(super) struct Stream<'a> {
@@ -83,8 +74,6 @@ pub(super) struct Stream<'a> {
     /// The position of the client's rows, which is unknown during the first sync.
     pub position: Option<Position>,
     pub rows: BTreeMap<String, Values>,
-    /// A client of subsets that has not asked for whole rows must be sent each update as an insert.
-    takes_upserts: bool,
     /// It takes the place of `rows` if the query is an aggregate.
     totals: Totals<'a>,
     /// It is kept only if the query uses `now()`.
@@ -107,7 +96,6 @@ impl<'a> Stream<'a> {
             ahead: steps,
             position: None,
             rows,
-            takes_upserts: false,
             totals: Totals::default(),
             expected: Expected::new(),
             states: 0,
@@ -118,33 +106,11 @@ impl<'a> Stream<'a> {
         }
     }
 
-    /// A client that has only changes is judged as if it had had the query's rows at the position where it began.
-    pub fn begin_without_rows(&mut self, position: Position) {
-        if self.position.is_some() {
-            return;
-        }
-        let passed;
-        (passed, self.ahead) =
-            self.ahead.split_at(self.ahead.partition_point(|step| step.position <= position));
-        let rows: BTreeMap<_, _> = passed.iter().flat_map(|step| &step.changes).collect();
-        let values = |row: &Row| {
-            row.returned_by(self.query).map(|(name, cell)| (name.clone(), cell.clone())).collect()
-        };
-        self.rows =
-            rows.into_iter().filter_map(|(key, row)| Some((key.clone(), values(row.as_ref()?)))).collect();
-        self.position = Some(position);
-    }
-
     /// A channel changes over to another handle between any two transactions, and says so at a later checkpoint.
     pub fn join(&mut self, handle: &str) {
         let handle = unsealed(handle);
         self.is_changing_over = self.handle != handle;
         self.handle = handle;
-    }
-
-    /// Notes that the client has gone on from a subset's reply.
-    pub fn note_subset(&mut self) {
-        self.takes_upserts = !self.query.full_replica;
     }
 
     /// Checks messages that arrived together at the time `at`, and adds the transactions among them to `received`.
@@ -273,14 +239,10 @@ impl<'a> Stream<'a> {
         let operation = headers.operation.as_deref().unwrap_or_default();
         if operation == "insert" {
             let was_held = self.rows.insert(key.clone(), value.clone()).is_some();
-            require!(!was_held || self.takes_upserts, InsertOfHeldKey, "{message:?}");
+            require!(!was_held, InsertOfHeldKey, "{message:?}");
             return Ok(());
         }
-        require!(
-            operation != "update" || !self.takes_upserts,
-            Protocol,
-            "the row may not be held: {message:?}"
-        );
+
         let Some(held) = self.rows.get_mut(key) else {
             return Err((Kind::ChangeOfAbsentKey, format!("{message:?}")));
         };
@@ -333,7 +295,7 @@ impl<'a> Stream<'a> {
 /// A handle without its seal, which is each signed client's own and has no bearing on the order of its messages.
 pub(super) fn unsealed(handle: &str) -> Arc<str> {
     const PLAIN_CHARACTERS: usize = 82;
-    let sealed = handle.split('.').next().unwrap_or_default().trim_end_matches("-upserts");
+    let sealed = handle.split('.').next().unwrap_or_default();
     [sealed.get(..PLAIN_CHARACTERS).unwrap_or(sealed), &handle[sealed.len()..]].concat().into()
 }
 

@@ -154,7 +154,7 @@ impl<'a> Follower<'a> {
 
     async fn settle_window(&mut self, ranks: &window::Ranks, versions: &[Version]) -> Result<()> {
         let (Some(window), Some((_, limit))) = (&mut self.window, &self.query.window) else { return Ok(()) };
-        let (turnovers, shown) = (window.settle(ranks, self.query.skip, *limit), window.shown.clone());
+        let (turnovers, shown) = (window.settle(ranks, *limit), window.shown.clone());
         turnovers.into_iter().for_each(|turnover| self.add_step(turnover, versions));
         let (table, condition, clause) =
             (&self.query.table, self.query.condition(), self.query.window_clause(self.key));

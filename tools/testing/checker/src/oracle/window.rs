@@ -27,7 +27,7 @@ impl Window {
     }
 
     /// Turns what is pending into the window's own turnovers.
-    pub fn settle(&mut self, ranks: &Ranks, skip: u32, limit: u32) -> Vec<Turnover> {
+    pub fn settle(&mut self, ranks: &Ranks, limit: u32) -> Vec<Turnover> {
         let ranked = |number: &usize| (ranks[number], *number);
         let mut sorted: BTreeSet<_> = self.passing.iter().map(ranked).collect();
         let mut own = Vec::new();
@@ -36,7 +36,7 @@ impl Window {
             for number in &turnover.left {
                 sorted.remove(&ranked(number));
             }
-            let shown = sorted.iter().skip(skip as usize).take(limit as usize).map(|it| it.1).collect();
+            let shown = sorted.iter().take(limit as usize).map(|it| it.1).collect();
             own.push(Turnover::between(turnover.commit, &self.shown, &shown));
             self.shown = shown;
         }

@@ -18,9 +18,8 @@ const PORTS: usize = 200;
 const PATIENCE: Duration = Duration::from_secs(600);
 /// The cores that a script gets, unless `expected.json` says.
 const CORES: u64 = 3;
-/// Scripts load subsets with Electric's client, read the metrics, and leave Postgres's limit on slots unset.
-const SWITCHES: [&str; 3] =
-    ["SHAREDVIEW_ELECTRIC_SUBSETS", "SHAREDVIEW_OPEN_METRICS", "SHAREDVIEW_UNBOUNDED_SLOT"];
+/// Scripts read the metrics, and leave Postgres's limit on slots unset.
+const SWITCHES: [&str; 2] = ["SHAREDVIEW_OPEN_METRICS", "SHAREDVIEW_UNBOUNDED_SLOT"];
 /// What scripts say if even their control is late.
 const TOO_SLOW: [&str; 2] = ["the machine is too busy", "the control"];
 
