@@ -115,6 +115,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [A refetch that is not a download](comparing-rows.md): an invertible table of hashes costs only what differs, where hashes of ranges could not meet the target.
 - [A second reading of the client](client-second-reading.md): the five rules held, and the faults were in listeners, in changes of user and in who owns a store. Sort keys stay on for every client.
 - [Subsets behind a flag](subsets-behind-a-flag.md): why Electric's on-demand mode is refused by default, `pglite-sync` is unsupported, and a `box[]` is text.
+- [Removing Electric's subsets](subsets-removed.md): why the flag went, and what became of saved places and of the tests.
 - [Strangers and slow readers](strangers.md): a connection has no rights until it authenticates, a slow client's page is dropped and read again, and a claim picks the rows that are read.
 
 ## The cluster
