@@ -25,7 +25,8 @@ pub struct Catalog {
     /// The database's time zone, unless that is UTC. The engine computes in UTC, so it then refuses what depends on the zone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
-    /// The files of named shapes that have replaced others, or have a revision or a pool, the latest change first.
+    /// The files of named shapes that a cluster has had, or that have replaced others, or have a revision or a pool. The
+    /// latest change is first.
     #[serde(rename = "!named_shapes", default, skip_serializing_if = "Vec::is_empty")]
     pub named_shapes: Vec<Arc<ShapesVersion>>,
     #[serde(flatten)]

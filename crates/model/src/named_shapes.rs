@@ -92,7 +92,19 @@ impl ShapesVersion {
                 && self.is_after(other)
                 && !other.settles(self);
         }
-        (self.pool.is_none() && other.pool.is_none() && self.revision > other.revision)
+        self.revision > other.revision && self.may_be_for_same_nodes(other)
+    }
+
+    /// Whether the other may be a change of this file that has not raised its revision. In a cluster, a file gives way to
+    /// any such rival in the log until it is logged itself, and then to those that were logged later.
+    pub fn rivals(&self, other: &ShapesVersion) -> bool {
+        (self.revision == other.revision && self.number > other.number)
+            && !(self.is_hearsay || other.is_hearsay)
+            && self.may_be_for_same_nodes(other)
+    }
+
+    fn may_be_for_same_nodes(&self, other: &ShapesVersion) -> bool {
+        (self.pool.is_none() && other.pool.is_none())
             && self.shares_a_shape_with(other)
             && !self.is_related_to(other)
     }

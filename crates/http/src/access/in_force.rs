@@ -108,6 +108,8 @@ struct State {
     hearsay: Option<Arc<ShapesVersion>>,
     catalog: Arc<Catalog>,
     view_bytes: usize,
+    /// Whether the node is one of a cluster, where a file also has [rivals](ShapesVersion::rivals).
+    is_in_cluster: bool,
     limits: Limits,
     withheld: Withheld,
 }
@@ -118,13 +120,13 @@ pub struct Withheld {
     pub by_own_file: BTreeSet<String>,
     pub by_higher_revision: BTreeSet<String>,
     pub by_hearsay: BTreeSet<String>,
+    pub by_rival: BTreeSet<String>,
 }
 
 impl Withheld {
     fn has(&self, name: &str) -> bool {
-        self.by_own_file.contains(name)
-            || self.by_higher_revision.contains(name)
-            || self.by_hearsay.contains(name)
+        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival } = self;
+        [by_own_file, by_higher_revision, by_hearsay, by_rival].iter().any(|it| it.contains(name))
     }
 }
 
@@ -148,11 +150,9 @@ impl State {
     }
 
     fn possible_successors(&self) -> impl Iterator<Item = &Arc<ShapesVersion>> {
-        self.catalog
-            .named_shapes
-            .iter()
-            .chain(&self.hearsay)
-            .filter(|it| it.may_replace(&self.current.version))
+        let current = &self.current.version;
+        let all = self.catalog.named_shapes.iter().chain(&self.hearsay);
+        all.filter(|it| it.may_replace(current) || self.is_in_cluster && it.rivals(current))
     }
 
     fn decide(&mut self) {
@@ -182,8 +182,11 @@ impl State {
             contest(&own.file, &mut withheld.by_own_file);
         }
         for higher in Vec::from_iter(self.possible_successors().cloned()) {
-            let names =
-                if higher.is_hearsay { &mut withheld.by_hearsay } else { &mut withheld.by_higher_revision };
+            let names = match higher.is_hearsay {
+                true => &mut withheld.by_hearsay,
+                false if higher.revision == self.current.version.revision => &mut withheld.by_rival,
+                false => &mut withheld.by_higher_revision,
+            };
             let higher = LoadedShapes::stored(higher, &self.current);
             contest(&higher.file, names);
             self.unreadable = higher.unreadable.or(self.unreadable.take());
@@ -221,11 +224,17 @@ impl ShapesInForce {
             hearsay,
             catalog,
             view_bytes,
+            is_in_cluster: false,
             limits,
             withheld,
         };
         state.decide();
         ShapesInForce { judge: Arc::new(Judge(RwLock::new(state))), serve: OnceLock::new() }
+    }
+
+    /// Says that other nodes share the log. Call it before [`ShapesInForce::follow`].
+    pub fn join_cluster(&self) {
+        self.judge.0.write().is_in_cluster = true;
     }
 
     /// Call it before the node takes any request.

@@ -2,7 +2,8 @@
 //!
 //! A start, a signal and a save under `dev` all go through [`Keeper::try_to_apply`]. A start differs in one way: a file that
 //! has been replaced comes back only if the node's record shows that the operator put it back. So a node that merely
-//! restarts with an old file undoes nothing.
+//! restarts with an old file undoes nothing. In a cluster, where deploys can reach the nodes in any order, a file replaces
+//! another only by a higher `revision`.
 
 use std::convert::Infallible;
 use std::fs;
@@ -40,6 +41,10 @@ const OVERTAKEN: &str =
 const UNCHECKED: &str = "it has yet to be checked";
 const WAITING: &str = "it waits for Postgres, the leader or a locked table";
 const LOWER_REVISION: &str = "the file in force has a higher `revision`. Bring it up to date, or raise its `revision` to go back to it";
+const SAME_REVISION: &str = "in a cluster, a changed file needs a higher `revision` than the one in force. Bring it up to \
+    date, or raise its `revision`. A file with none can be followed by one that begins with `revision = 1`";
+const RIVALLED: &str = "the cluster has had another file with some of these shapes' names and the same `revision`, or none. \
+    Raise this file's `revision` if it replaces that one, or give it a `pool` if that one is for other nodes";
 const KEPT_SHAPES: &str = "SELECT coalesce(json_agg(version), '[]') \
     FROM @name@.facts, json_array_elements(message::json) version WHERE history = 'shapes'";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
@@ -55,12 +60,6 @@ fn check_limits(file: &ShapesFile, heartbeat: Duration) -> Result<()> {
         "max_offset_age must be at least three times --heartbeat, or idle clients would keep refetching"
     );
     Ok(())
-}
-
-/// Whether the file is in force, and the log has been told of it if other nodes' files may be compared with it.
-fn has_arrived(file: &LoadedShapes, in_force: &LoadedShapes) -> bool {
-    let ShapesVersion { number, revision, pool, text, .. } = &*in_force.version;
-    *text == file.version.text && (*number > 0 || revision.is_none() && pool.is_none())
 }
 
 fn is_other_pool(a: &ShapesVersion, b: &ShapesVersion) -> bool {
@@ -79,6 +78,7 @@ pub struct Keeper {
     rules: Rules,
     text_order: TextOrderPolicy,
     heartbeat: Duration,
+    is_in_cluster: bool,
     report: Mutex<Report>,
 }
 
@@ -112,7 +112,12 @@ impl Keeper {
             earlier.filter(|it| !is_other_pool(it, &own.version)).map(|it| LoadedShapes::stored(it, &own));
         let (tables, max_window_rows) = (&arguments.access.tables, arguments.limits.max_window_rows);
         let in_force = Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes));
+        let is_in_cluster = !arguments.is_single_process();
+        if is_in_cluster {
+            in_force.join_cluster();
+        }
         Ok(Keeper {
+            is_in_cluster,
             started: given.map_or_else(|| Given::now(&in_force), |it| it.given),
             in_force,
             own,
@@ -124,6 +129,13 @@ impl Keeper {
             heartbeat: arguments.http.heartbeat,
             report: Mutex::default(),
         })
+    }
+
+    /// Whether the file is in force, and the log has been told of it if other nodes' files may be compared with it.
+    fn has_arrived(&self, file: &LoadedShapes, in_force: &LoadedShapes) -> bool {
+        let ShapesVersion { number, revision, pool, text, .. } = &*in_force.version;
+        let is_private = !self.is_in_cluster && revision.is_none() && pool.is_none();
+        *text == file.version.text && (*number > 0 || is_private)
     }
 
     /// Whether its own file differs from the one it last ran with, and is not known to be older. An empty disk cannot tell.
@@ -239,7 +251,7 @@ impl Keeper {
         let Report { start, file, refused, .. } = &*self.report.lock();
         let start = start.clone().unwrap_or(Err(UNCHECKED.into()));
         start.map_err(|reason| self.not_in_force(&reason))?;
-        let Withheld { by_own_file, by_higher_revision, by_hearsay } = self.in_force.withheld();
+        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival } = self.in_force.withheld();
         let withheld = [
             (by_own_file, "they differ between the file in force and the one with which this node started"),
             (
@@ -252,6 +264,7 @@ impl Keeper {
                 "they differ in a later file that may be for other nodes, or for another database. Bring this node's file \
                 up to date if need be, and send SIGHUP",
             ),
+            (by_rival, RIVALLED),
         ];
         let withheld = withheld.into_iter().filter(|(shapes, _)| !shapes.is_empty());
         let withheld = withheld.map(|(shapes, why)| {
@@ -275,7 +288,7 @@ impl Keeper {
             self.note(&self.first_instruction(arguments.is_dev));
         }
         if arguments.is_single_process()
-            && self.is_new().unwrap_or(!has_arrived(&self.own, &self.own))
+            && self.is_new().unwrap_or(!self.has_arrived(&self.own, &self.own))
             && let Ok(source) = arguments.source.config()
         {
             self.report.lock().obstacle = Some(UNCHECKED.into());
@@ -462,6 +475,8 @@ impl Keeper {
             serve.pass_source(serve.epoch().unwrap_or_default()).await?;
             self.in_force.note_caught_up(given.number);
             let (old, catalog) = (self.in_force.current(), serve.catalog());
+            let is_first = old.version.text == new.version.text;
+            ensure!(!is_first || self.in_force.withheld().by_rival.is_empty(), RIVALLED);
             if let Some(former) = self.left_behind(&old.version)
                 && let hearsay = new.version.as_hearsay_against(former, given.number)
                 && catalog.lacks_shapes(&hearsay)
@@ -471,8 +486,7 @@ impl Keeper {
                     .await?;
                 ingest.change_shapes(hearsay).await?;
             }
-            let (mut version, is_first) =
-                (new.replacing(&old, given.number), old.version.text == new.version.text);
+            let mut version = new.replacing(&old, given.number);
             let is_request = occasion == Occasion::Request;
             // A node that has come back from the hearsay's own file says that it is no longer meant.
             let is_taken_back = |it: &ShapesVersion| {
@@ -490,7 +504,7 @@ impl Keeper {
             }
             let goes_back = self.former().is_some_and(|it| it.files[1..].contains(&new.version.files[0]));
             version.is_deliberate = is_request || goes_back;
-            if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
+            if self.has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
                 // A request is logged even if it changes nothing, since an earlier one may still be on its way.
                 let is_news = is_request && old.version.number < given.number || !overruled.is_empty();
                 if is_news && catalog.lacks_shapes(&version) {
@@ -503,6 +517,10 @@ impl Keeper {
                 bail!("a change of `pool` takes a restart");
             } else if new.version.revision < old.version.revision {
                 return Ok(Outcome::Outdated(LOWER_REVISION));
+            } else if self.is_in_cluster && !is_first && new.version.revision == old.version.revision {
+                // A node that merely restarts with a replaced file stays healthy.
+                ensure!(old.version.files.contains(&new.version.files[0]), SAME_REVISION);
+                return Ok(Outcome::Outdated(SAME_REVISION));
             } else if occasion == Occasion::Start
                 && !is_first
                 && (!self.in_force.is_own_file_open() || self.may_be_late(&old.version))
@@ -520,8 +538,9 @@ impl Keeper {
             let lower = lower.map(|it| LoadedShapes::stored(it.clone(), new));
             let replaced = if is_first { lower.as_ref() } else { Some(&*old) };
             // A first revision stops the nodes whose files have none, and the log does not have those files.
-            let may_replace_unknown =
-                version.pool.is_none() && self.is_new() != Some(false) && !catalog.tables.is_empty();
+            let may_replace_unknown = (version.revision.is_some() && version.pool.is_none())
+                && self.is_new() != Some(false)
+                && !catalog.tables.is_empty();
             if replaced.is_some() || may_replace_unknown {
                 self.check_changes(new, replaced, &mut Schema::of(serving.clone(), self.text_order)).await?;
             }

@@ -25,6 +25,10 @@ pub fn tight() -> String {
     LOOSE.replace(">=", "=").replace("retired", "added")
 }
 
+pub fn revised(revision: u32, shapes: &str) -> String {
+    format!("revision = {revision}{shapes}")
+}
+
 pub fn file_of(shapes: &str) -> Result<(NamedTempFile, EngineOptions)> {
     let file = NamedTempFile::new()?;
     fs::write(&file, shapes)?;
@@ -97,7 +101,7 @@ async fn a_change_reaches_every_node_that_has_the_file_and_ends_only_the_streams
         ..Default::default()
     };
     let cluster = Cluster::start(&postgres.url(), size).await?;
-    let (_other_file, other) = file_of(&format!("# For staff{LOOSE}"))?;
+    let (_other_file, other) = file_of(&format!("pool = 'staff'{LOOSE}"))?;
     let mut unrelated = cluster.spawn_with("edge", other)?;
     let (nodes, mut streams) = ([&cluster.serve[0], &cluster.edge[0]], Vec::new());
     for node in nodes {
@@ -109,11 +113,11 @@ async fn a_change_reaches_every_node_that_has_the_file_and_ends_only_the_streams
         streams.push((client.events(urls[0], &first).await, channel, first));
     }
 
-    change(nodes[1], &file, &tight().replace("owner", "onwer"))?;
+    change(nodes[1], &file, &revised(1, &tight()).replace("owner", "onwer"))?;
     warns(nodes[1], r#"line 3: mine: column \"onwer\" does not exist"#).await?;
     assert_eq!(rows(nodes[1], "retired").await?, [1, 2]);
 
-    change(nodes[1], &file, &tight())?;
+    change(nodes[1], &file, &revised(1, &tight()))?;
     logs(nodes[1], "a new file of shapes is in force").await?;
     postgres.execute("INSERT INTO tasks VALUES (3, 2, 'theirs')").await?;
     for (node, (mut events, mut channel, first)) in nodes.into_iter().zip(streams) {
@@ -134,7 +138,7 @@ async fn a_change_reaches_every_node_that_has_the_file_and_ends_only_the_streams
     stale.wait_until_healthy().await?;
     refuses(&stale, "added, mine, retired").await?;
     warns(&stale, "is not in force").await?;
-    fs::write(&old_file, tight())?;
+    fs::write(&old_file, revised(1, &tight()))?;
     assert_eq!(eventually("rows", PATIENCE, || rows(&stale, "mine")).await?, [1]);
     Ok(())
 }

@@ -7,7 +7,7 @@ use sv_testbed::{Cluster, ClusterOptions, Engine, Link, Node, Postgres, eventual
 use tempfile::NamedTempFile;
 
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, rows, tight, user, warns};
+use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, revised, rows, tight, user, warns};
 use crate::{TASKS, options};
 
 /// A cluster that has no node with shapes yet.
@@ -149,10 +149,10 @@ async fn a_node_that_slept_through_a_change_and_a_restore_takes_the_change() -> 
     let ((file, mut first), (_file, sleeper)) =
         (container(&cluster, LOOSE).await?, container(&cluster, LOOSE).await?);
     // This shows that the sleeper has finished its start, and that a file may be larger than a message of the log.
-    change(&first, &file, &format!("{}\n# {}", LOOSE.replace("retired", "early"), "x".repeat(3 << 20)))?;
+    change(&first, &file, &format!("revision = 1{}\n# {}", LOOSE.replace("retired", "early"), "x".repeat(3 << 20)))?;
     eventually("the large file", PATIENCE, || rows(&sleeper, "early")).await?;
     sleeper.pause();
-    change(&first, &file, &tight())?;
+    change(&first, &file, &revised(2, &tight()))?;
     serves(&first, &[1]).await?;
     first.kill();
     cluster.ingest[0].stop().await?;
@@ -192,7 +192,7 @@ async fn a_start_that_may_be_a_rollback_refuses_the_shapes_that_differ_until_a_s
     let ((canary_file, mut canary), (file, mut other)) =
         (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
     stop_once_recorded(&mut canary).await?;
-    fs::write(&canary_file, LOOSE)?;
+    fs::write(&canary_file, revised(1, LOOSE))?;
     canary.restart().await?;
     serves(&other, &[1, 2]).await?;
     canary.kill();
@@ -202,9 +202,9 @@ async fn a_start_that_may_be_a_rollback_refuses_the_shapes_that_differ_until_a_s
     let (_file, empty) = container(&cluster, &tight()).await?;
     for node in [&other, &empty] {
         refuses(node, "added, mine, retired").await?;
-        warns(node, "Send SIGHUP to go back").await?;
+        warns(node, "raise its `revision` to go back").await?;
     }
-    change(&other, &file, &tight())?;
+    change(&other, &file, &revised(2, &tight()))?;
     for node in [&other, &empty] {
         assert_eq!(first_rows(node).await?, [1]);
     }
@@ -268,7 +268,7 @@ async fn a_file_that_waited_out_a_partition_does_not_undo_a_later_change() -> Re
     let (file, other) = container(&cluster, &first).await?;
     stop_once_recorded(&mut restarted).await?;
     [&restarted, &signalled].iter().for_each(|node| node.set_nats_link(Link::CUT));
-    fs::write(&restarted_file, LOOSE)?;
+    fs::write(&restarted_file, revised(1, LOOSE))?;
     restarted.respawn()?;
     logs(&restarted, "cannot reach NATS yet").await?;
     eventually("the partition", PATIENCE, async || {
@@ -276,19 +276,19 @@ async fn a_file_that_waited_out_a_partition_does_not_undo_a_later_change() -> Re
         Ok(())
     })
     .await?;
-    change(&signalled, &signalled_file, LOOSE)?;
+    change(&signalled, &signalled_file, &revised(1, LOOSE))?;
     logs(&signalled, "the new shapes are not in force yet").await?;
-    change(&other, &file, &tight())?;
+    change(&other, &file, &revised(2, &tight()))?;
     serves(&other, &[1]).await?;
 
     for node in [&restarted, &signalled] {
         node.set_nats_link(Link::default());
-        warns(node, "a later change was made").await?;
+        warns(node, "has a higher `revision`").await?;
         assert_eq!(first_rows(&other).await?, [1]);
     }
     refuses(&restarted, "added, mine, retired").await?;
     assert_eq!(first_rows(&signalled).await?, [1]);
-    change(&signalled, &signalled_file, LOOSE)?;
+    change(&signalled, &signalled_file, &revised(3, LOOSE))?;
     serves(&restarted, &[1, 2]).await
 }
 
@@ -337,4 +337,42 @@ async fn a_node_that_takes_no_clients_outlives_a_reload() -> Result<()> {
     let status = node.stop().await?;
     ensure!(status.success(), "{status}");
     Ok(())
+}
+
+#[tokio::test]
+async fn a_changed_file_in_a_cluster_must_raise_its_revision() -> Result<()> {
+    for heading in ["", "revision = 1", "pool = 'app'"] {
+        let (_postgres, cluster) = cluster().await?;
+        let (first, late) = (format!("{heading}{}", tight()), format!("{heading}{LOOSE}"));
+        let ((file, mut node), (_file, other)) =
+            (container(&cluster, &first).await?, container(&cluster, &first).await?);
+        change(&node, &file, &late)?;
+        warns(&node, "needs a higher `revision`").await?;
+        assert_eq!(first_rows(&node).await?, [1]);
+
+        stop_once_recorded(&mut node).await?;
+        for keeps_directory in [true, false] {
+            if !keeps_directory {
+                node.wipe()?;
+            }
+            node.respawn()?;
+            is_unhealthy(&node, "`revision`").await?;
+            eventually("another shape", PATIENCE, || rows(&node, "kept")).await?;
+            assert_eq!(rows(&node, "mine").await.unwrap_err().to_string(), "503");
+            assert_eq!(first_rows(&other).await?, [1]);
+        }
+        change(&node, &file, &format!("revision = 2\n{}", late.replace("revision = 1", "")))?;
+        node.wait_until_healthy().await?;
+        assert_eq!(first_rows(&node).await?, [1, 2]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn first_files_with_different_shapes_need_no_revision_or_pool() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let (_file, customers) = container(&cluster, &tight()).await?;
+    let (_file, staff) = container(&cluster, "shapes.everything.table = 'tasks'").await?;
+    assert_eq!(eventually("rows", PATIENCE, || rows(&staff, "everything")).await?, [1, 2]);
+    serves(&customers, &[1]).await
 }

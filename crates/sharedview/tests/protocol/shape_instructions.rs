@@ -8,11 +8,12 @@ use sv_testbed::{Engine, Link, Node, Postgres, eventually};
 use tempfile::NamedTempFile;
 
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, rows, tight, warns};
+use crate::shape_changes::{LOOSE, change, file_of, logs, refuses, revised, rows, tight, warns};
 use crate::shape_deploys::{cluster, container, first_rows, is_unhealthy, serves, stop_once_recorded};
 use crate::{TASKS, options};
 
 const OVERTAKEN: &str = "a later change was made";
+const OUTRANKED: &str = "has a higher `revision`";
 
 pub async fn recorded(engine: &Engine, text: &str) -> Result<()> {
     eventually("the record", PATIENCE, async || {
@@ -29,7 +30,7 @@ async fn loosen_while_cut_off(node: &Node, file: &NamedTempFile) -> Result<()> {
         Ok(())
     })
     .await?;
-    change(node, file, LOOSE)?;
+    change(node, file, &revised(1, LOOSE))?;
     logs(node, "the new shapes are not in force yet").await
 }
 
@@ -49,15 +50,15 @@ pub fn successor(postgres: &Postgres, other: &Engine, shapes: &str) -> Result<(N
 }
 
 #[tokio::test]
-async fn a_signal_with_the_file_in_force_withdraws_a_change_that_is_on_its_way() -> Result<()> {
+async fn a_signal_with_the_shapes_in_force_withdraws_a_change_that_is_on_its_way() -> Result<()> {
     let (_postgres, cluster) = cluster().await?;
     let ((cut_file, cut), (file, other)) =
         (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
     loosen_while_cut_off(&cut, &cut_file).await?;
-    change(&other, &file, &tight())?;
+    change(&other, &file, &revised(2, &tight()))?;
     recorded(&other, "is_repeated").await?;
     cut.set_nats_link(Link::default());
-    warns(&cut, OVERTAKEN).await?;
+    warns(&cut, OUTRANKED).await?;
     assert_eq!((first_rows(&cut).await?, first_rows(&other).await?), (vec![1], vec![1]));
     Ok(())
 }
@@ -69,15 +70,15 @@ async fn a_crash_does_not_give_a_file_a_later_date() -> Result<()> {
     let ((cut_file, mut cut), (file, other)) =
         (container(&cluster, &first).await?, container(&cluster, &first).await?);
     loosen_while_cut_off(&cut, &cut_file).await?;
-    change(&other, &file, &tight())?;
+    change(&other, &file, &revised(2, &tight()))?;
     serves(&other, &[1]).await?;
     cut.kill();
     cut.set_nats_link(Link::default());
     // It crashes before it has heard of the later change, and again after.
-    for reason in [OVERTAKEN, "it has been replaced"] {
+    for _ in 0..2 {
         cut.restart().await?;
         refuses(&cut, "added, mine, retired").await?;
-        warns(&cut, reason).await?;
+        warns(&cut, OUTRANKED).await?;
         assert_eq!(first_rows(&other).await?, [1]);
     }
     Ok(())
@@ -91,11 +92,11 @@ async fn a_signal_that_waited_out_a_pause_does_not_undo_a_later_change() -> Resu
         (container(&cluster, &first).await?, container(&cluster, &first).await?);
     paused.pause();
     tokio::time::sleep(Duration::from_secs(1)).await;
-    change(&paused, &paused_file, LOOSE)?;
-    change(&other, &file, &tight())?;
+    change(&paused, &paused_file, &revised(1, LOOSE))?;
+    change(&other, &file, &revised(2, &tight()))?;
     serves(&other, &[1]).await?;
     paused.resume();
-    warns(&paused, OVERTAKEN).await?;
+    warns(&paused, OUTRANKED).await?;
     assert_eq!((first_rows(&paused).await?, first_rows(&other).await?), (vec![1], vec![1]));
     Ok(())
 }
@@ -160,7 +161,7 @@ async fn a_standby_with_an_empty_directory_checks_the_shapes_that_it_would_chang
 /// Restarts the node with a file whose `mine` has this condition, and waits for a column `author`.
 async fn start_early(node: &mut Node, file: &NamedTempFile, condition: &str) -> Result<()> {
     stop_once_recorded(node).await?;
-    fs::write(file, LOOSE.replace("owner >=", condition))?;
+    fs::write(file, revised(2, &LOOSE.replace("owner >=", condition)))?;
     node.respawn()?;
     is_unhealthy(node, "author").await
 }
@@ -174,7 +175,7 @@ async fn a_file_that_waits_for_its_migration_yields_to_the_next() -> Result<()> 
     let ((file, mut node), (_file, other)) =
         (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
     start_early(&mut node, &file, "author >=").await?;
-    let mended = LOOSE.replace("owner >=", "writer >");
+    let mended = revised(2, &LOOSE.replace("owner >=", "writer >"));
     fs::write(&file, &mended)?;
     is_unhealthy(&node, "send SIGHUP to apply it").await?;
     change(&node, &file, &mended)?;
@@ -206,28 +207,28 @@ async fn a_rollback_wins_over_an_earlier_change_that_arrives_after_it() -> Resul
         postgres.execute(LOCKABLE).await?;
         let ((slow_file, slow), (file, mut other)) =
             (container(&cluster, &tight()).await?, container(&cluster, &tight()).await?);
-        change(&other, &file, LOOSE)?;
+        change(&other, &file, &revised(1, LOOSE))?;
         for node in [&slow, &other] {
             recorded(node, "retired").await?;
         }
         let locker = postgres.connect().await?;
         locker.batch_execute("BEGIN; LOCK audit").await?;
-        change(&slow, &slow_file, &format!("{LOOSE}{AUDIT}"))?;
+        change(&slow, &slow_file, &format!("revision = 2{LOOSE}{AUDIT}"))?;
         let is_checking = "SELECT FROM pg_locks WHERE relation = 'audit'::regclass AND NOT granted";
         eventually("the check", PATIENCE, async || Ok(locker.query_one(is_checking, &[]).await?)).await?;
         // It would otherwise hear of the rollback before it proposes its file.
         slow.pause();
         locker.batch_execute("COMMIT").await?;
         if by_signal {
-            change(&other, &file, &tight())?;
+            change(&other, &file, &revised(3, &tight()))?;
         } else {
             other.stop().await?;
-            fs::write(&file, tight())?;
+            fs::write(&file, revised(3, &tight()))?;
             other.restart().await?;
         }
         serves(&other, &[1]).await?;
         slow.resume();
-        warns(&slow, OVERTAKEN).await?;
+        warns(&slow, OUTRANKED).await?;
         assert_eq!((first_rows(&slow).await?, first_rows(&other).await?), (vec![1], vec![1]));
     }
     Ok(())
@@ -237,11 +238,11 @@ async fn a_rollback_wins_over_an_earlier_change_that_arrives_after_it() -> Resul
 async fn a_signal_to_any_node_settles_the_doubt_of_another() -> Result<()> {
     let (_postgres, cluster) = cluster().await?;
     let (file, node) = container(&cluster, LOOSE).await?;
-    change(&node, &file, &tight())?;
+    change(&node, &file, &revised(2, &tight()))?;
     serves(&node, &[1]).await?;
     let (_file, late) = container(&cluster, LOOSE).await?;
     refuses(&late, "added, mine, retired").await?;
-    change(&node, &file, &tight())?;
+    change(&node, &file, &revised(2, &tight()))?;
     assert_eq!(first_rows(&late).await?, [1]);
     Ok(())
 }
@@ -308,9 +309,9 @@ async fn a_rollback_to_a_lower_revision_refuses_the_shapes_that_differ_until_it_
     Ok(())
 }
 
+/// A single process has no fellows whose deploys could overtake its own.
 #[tokio::test]
-#[should_panic(expected = "a late deploy brought back a looser shape")]
-async fn known_issue_a_late_deploy_with_no_revision_is_applied() {
-    let files = [tight(), LOOSE.into(), tight()];
-    assert!(!is_loose_after(&files, 1).await.unwrap(), "a late deploy brought back a looser shape");
+async fn a_single_process_goes_back_to_an_earlier_file_at_a_restart() -> Result<()> {
+    assert!(is_loose_after(&[tight(), LOOSE.into(), tight()], 1).await?);
+    Ok(())
 }

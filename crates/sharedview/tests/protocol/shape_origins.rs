@@ -7,7 +7,7 @@ use sv_testbed::{Engine, Postgres, eventually};
 
 use crate::TASKS;
 use crate::client::PATIENCE;
-use crate::shape_changes::{LOOSE, change, file_of, refuses, rows, tight, warns};
+use crate::shape_changes::{LOOSE, change, file_of, refuses, revised, rows, tight, warns};
 use crate::shape_deploys::{cluster, container, drop_slots, first_rows, serves};
 use crate::shape_instructions::{recorded, single, successor};
 

@@ -45,7 +45,8 @@ impl Shapes {
     /// A node that starts meanwhile reads one whole file or the other.
     fn save(&self) -> Result<()> {
         let draft = self.scratch.join("draft");
-        fs::write(&draft, self.text.replace(Query::REVISION, &self.revision.to_string()))?;
+        let text = self.text.replace(Query::REVISION, &self.revision.to_string());
+        fs::write(&draft, format!("revision = {}\n{text}", self.revision))?;
         Ok(fs::rename(draft, self.path())?)
     }
 
