@@ -3,7 +3,8 @@
 //! The log names one database and one server. An ingester on any other may be following a restart, a promotion or a
 //! restore. But it may also belong to a copy, such as a staging database, that was given the same name by mistake, and
 //! every node would then serve that copy's rows. Nothing in the databases tells a copy from a successor, so the
-//! ingester needs some sign that the operator means the two to be one.
+//! ingester needs some sign that the operator means the two to be one: an address that the log's leaders were given,
+//! and their secret.
 
 use std::cmp::Ordering;
 use std::fs::{self, File};
@@ -20,6 +21,8 @@ use crate::election::{KEEPALIVE_INTERVAL, StepDown};
 const ADDRESSES_FILE: &str = "addresses";
 /// Likewise, hashes of the databases for which it has led or stood by.
 const DATABASES_FILE: &str = "databases";
+/// Likewise, the [hashes of its secrets](Source::deployment).
+const DEPLOYMENTS_FILE: &str = "deployments";
 const MAX_REMEMBERED: usize = 64;
 /// The database or the server that this node has seen at work beside its own. It must outlast the process, which exits
 /// when it is refused, and may be restarted just as the log has no leader.
@@ -28,6 +31,9 @@ const RIVAL_FILE: &str = "rival";
 const UNKNOWN_ADDRESS: &str = "the log was written from a server at another address, of which this one may be a \
     copy. Fix: give a copy a --name of its own. If this server replaces that one, add that one's host to the end of \
     the database URL, or stop every ingest node and delete the JetStream stream <name>_log";
+const UNKNOWN_SECRET: &str = "the log was written by nodes with another --peer-secret, from a server of which this one may be \
+    a copy. Fix: give a copy a --name of its own. If the secret has changed, let an ingest node lead once with the old one, \
+    or stop every ingest node and delete the JetStream stream <name>_log";
 const UNKNOWN_DATABASE: &str = "the log was written from another database at this address, which this node has never \
     served. Fix: give each database a --name of its own. If this one replaces that one, stop every ingest node and \
     delete the JetStream stream <name>_log";
@@ -36,6 +42,8 @@ pub struct Claim {
     /// They include those of earlier runs, so that an operator can move the database by changing the URL.
     addresses: Vec<u64>,
     databases: Vec<u64>,
+    /// These do too, so that an operator can change the secret.
+    deployments: Vec<u64>,
     directory: Option<PathBuf>,
 }
 
@@ -65,12 +73,15 @@ fn database_hash(identity: &str) -> u64 {
 }
 
 impl Claim {
-    pub fn new(given: &[u64], directory: Option<&Path>) -> Claim {
-        let directory = directory.map(Path::to_owned);
-        let mut claim = Claim { addresses: Vec::new(), databases: Vec::new(), directory };
-        [claim.addresses, claim.databases] = [ADDRESSES_FILE, DATABASES_FILE]
-            .map(|name| claim.read(name).lines().filter_map(|line| line.parse().ok()).collect());
-        claim.add_addresses(given);
+    pub fn new(source: &dyn Source, directory: Option<&Path>) -> Claim {
+        let (addresses, databases, deployments) = Default::default();
+        let mut claim = Claim { addresses, databases, deployments, directory: directory.map(Path::to_owned) };
+        [claim.addresses, claim.databases, claim.deployments] =
+            [ADDRESSES_FILE, DATABASES_FILE, DEPLOYMENTS_FILE]
+                .map(|name| claim.read(name).lines().filter_map(|line| line.parse().ok()).collect());
+        claim.add_addresses(&source.addresses());
+        claim.deployments =
+            claim.remember(DEPLOYMENTS_FILE, source.deployment().as_slice(), &claim.deployments);
         claim
     }
 
@@ -142,9 +153,11 @@ impl Claim {
         let shares_address = tail.addresses.is_empty()
             || knows_any(&tail.addresses)
             || !may_be_former_standby && knows_any(&tail.former_addresses);
+        let shares_secret = tail.deployment.is_none_or(|it| self.deployments.contains(&it));
+        let is_known = shares_address && shares_secret;
         let kinship = match source.kinship(*last) {
             _ if !is_same_database => Kinship::Unknown,
-            Kinship::Promoted if shares_address => Kinship::Replica,
+            Kinship::Promoted if is_known => Kinship::Replica,
             Kinship::Promoted => Kinship::Unknown,
             seen => seen,
         };
@@ -173,7 +186,7 @@ impl Claim {
         }
         let is_unknown = kinship == Kinship::Unknown;
         let is_rival = is_unknown && (is_rival_at_work || self.read(RIVAL_FILE) == rival);
-        if !is_rival && !has_leader && (shares_address || !is_unknown) {
+        if !is_rival && !has_leader && (is_known || !is_unknown) {
             // One address can lead to two databases, as through a proxy on each machine. A new one is the operator's doing.
             let is_logs = |it: &u64| tail.addresses.contains(it) || tail.former_addresses.contains(it);
             // On the log's own server, the database has been dropped and made again under its name.
@@ -196,7 +209,8 @@ impl Claim {
             Err(StepDown::Failed(Outage::Source("another ingester is leading on another primary".into())))
         } else {
             // It may be one of the cluster's own nodes with a new disk, which can stand by once another leads.
-            Err(StepDown::Failed(Outage::Misconfigured(UNKNOWN_ADDRESS.into())))
+            let why = if shares_address { UNKNOWN_SECRET } else { UNKNOWN_ADDRESS };
+            Err(StepDown::Failed(Outage::Misconfigured(why.into())))
         }
     }
 }

@@ -126,8 +126,8 @@ impl Election {
         failures: watch::Sender<Failures>,
     ) -> Election {
         let random = StdRng::seed_from_u64(config.seed);
-        let claim = Claim::new(&source.addresses(), config.data_directory.as_deref());
-        log.set_addresses(source.addresses());
+        let claim = Claim::new(&*source, config.data_directory.as_deref());
+        log.set_claim(source.addresses(), source.deployment());
         Election {
             config: Arc::new(config),
             source,

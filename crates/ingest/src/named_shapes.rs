@@ -57,7 +57,7 @@ pub async fn carry_over(session: &dyn SourceSession, saved: Option<&SavedLog>) -
     let mut versions = Vec::from_iter(logged.clone().map(|it| carry(it, is_logs_source)));
     // With no log, an upgrade of Postgres looks the same as another deployment's dump.
     let possible = kept.iter().filter(|it| saved.is_none() || is_of(it, followed) || is_of(it, here));
-    // A change of address looks the same as another deployment's physical copy, unless the log has the same versions.
+    // A change of address or of secret looks the same as another deployment's physical copy, unless the log has the same versions.
     let may_be_copy = session.were_shapes_kept_elsewhere().await?;
     let is_ours = |it: &ShapesVersion| is_of(it, followed) && !may_be_copy;
     // Hearsay contests only related files, so the best record that is left must still refuse lower revisions.

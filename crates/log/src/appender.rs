@@ -230,8 +230,8 @@ impl Appender {
         let bytes = envelopes.iter().map(|envelope| envelope.bytes() as u64).sum();
         let catalog = Some(self.save_catalog(&mut end, catalog, bytes).await?);
         let tip = envelopes.iter().fold(tip, |tip, envelope| tip.merge(envelope.tip));
-        let summary = Summary { tip, catalog, clock, ..end.summary.clone() }
-            .with_addresses(&self.shared.addresses.lock());
+        let summary =
+            Summary { tip, catalog, clock, ..end.summary.clone() }.claimed_by(&self.shared.claimant.lock());
         let record_bytes = bytes + format::encode(&summary).len() as u64;
         end.append(&*records, Payload::Envelopes, &envelopes, summary).await?;
         self.shared.pace.lock().note_saved(tip.epoch, tip.to, record_bytes, max_bytes);

@@ -24,7 +24,7 @@ use crate::appender::End;
 use crate::bookmark::Bookmark;
 use crate::disk::DiskRecords;
 use crate::follower::Follower;
-use crate::format::{Assembler, Broadcast, Envelope, Summary, Tip, seal, unseal};
+use crate::format::{Assembler, Broadcast, Claimant, Envelope, Summary, Tip, seal, unseal};
 use crate::heard::{Arrival, RecentBroadcasts};
 use crate::holes::Hole;
 use crate::last_end::{self, LastEnd, ReadCatalog};
@@ -69,8 +69,8 @@ pub struct LogContext {
     pub heard: watch::Sender<RecentBroadcasts>,
     /// Only an ingester keeps a bookmark.
     pub bookmark: Arc<OnceLock<Bookmark>>,
-    /// What this process records as the source's addresses when it leads.
-    pub addresses: Mutex<Vec<u64>>,
+    /// What this process records of itself when it leads.
+    pub claimant: Mutex<Claimant>,
     /// The epoch and the server of the last batch that a follower in this process accepted.
     pub followed: Mutex<Option<(Epoch, SourceServer)>>,
     /// What the saved log last showed of its history to a follower in this process.
@@ -110,7 +110,7 @@ impl LogContext {
             network,
             heard,
             bookmark,
-            addresses: Mutex::default(),
+            claimant: Mutex::default(),
             followed: Mutex::default(),
             saved_history: Mutex::default(),
             hole: Mutex::default(),
@@ -290,8 +290,8 @@ impl LogWriter for BatchLog {
         self.0.current_writer.get(read).await
     }
 
-    fn set_addresses(&self, addresses: Vec<u64>) {
-        *self.0.addresses.lock() = addresses;
+    fn set_claim(&self, addresses: Vec<u64>, deployment: Option<u64>) {
+        *self.0.claimant.lock() = Claimant { addresses, deployment };
     }
 
     async fn begin_epoch(
@@ -306,10 +306,18 @@ impl LogWriter for BatchLog {
         let number = saved_number.max(self.0.heard.borrow().highest_epoch_number()).wrapping_add(1);
         let epoch = Epoch { number, nonce: xxh3_64_with_seed(&seal(&(number, anchor)), self.0.config.seed) };
         let tip = Tip { epoch, to: Mark::whole(anchor.position), anchor };
-        let (catalog, addresses, former_addresses, clock) = Default::default();
-        let summary =
-            Summary { tip, source: source.clone(), server, catalog, addresses, former_addresses, clock };
-        let summary = summary.with_addresses(&self.0.addresses.lock());
+        let (catalog, addresses, former_addresses, deployment, clock) = Default::default();
+        let summary = Summary {
+            tip,
+            source: source.clone(),
+            server,
+            catalog,
+            addresses,
+            former_addresses,
+            deployment,
+            clock,
+        };
+        let summary = summary.claimed_by(&self.0.claimant.lock());
         let mut end = End { sequence: revision, summary: summary.clone() };
         end.append_summary(&*self.0.records, summary).await?;
         let checkpoint = Checkpoint { epoch, position: anchor.position, catalog: Arc::default() };
@@ -329,7 +337,7 @@ impl LogWriter for BatchLog {
         let (sequence, summary) = replay::end(records, Freshness::Latest).await?;
         let summary = summary.filter(|_| sequence == revision);
         let summary = summary.ok_or(LogError::Superseded(Conflict::LostRace))?;
-        let changed = Summary { server, ..summary.clone() }.with_addresses(&self.0.addresses.lock());
+        let changed = Summary { server, ..summary.clone() }.claimed_by(&self.0.claimant.lock());
         End { sequence, summary }.append_summary(records, changed).await
     }
 

@@ -152,19 +152,29 @@ pub struct Summary {
     /// See [`sv_ports::LogEnd::former_addresses`]. The newest come first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_addresses: Vec<u64>,
+    /// See [`sv_ports::LogEnd::deployment`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deployment: Option<u64>,
     /// As it is at the tip's frontier. A leader that does not know of it would leave out its ticks.
     #[serde(rename = "!clock", default, skip_serializing_if = "Clock::is_stopped")]
     pub clock: Clock,
 }
 
+/// What a leader records of itself in each [`Summary`].
+#[derive(Default)]
+pub struct Claimant {
+    pub addresses: Vec<u64>,
+    pub deployment: Option<u64>,
+}
+
 impl Summary {
     const MAX_ADDRESSES: usize = 12;
 
-    pub fn with_addresses(self, newest: &[u64]) -> Summary {
+    pub fn claimed_by(self, Claimant { addresses: newest, deployment }: &Claimant) -> Summary {
         let addresses = Vec::from_iter(newest.iter().take(Self::MAX_ADDRESSES).copied());
         let older = self.addresses.iter().chain(&self.former_addresses).filter(|it| !newest.contains(it));
         let former_addresses = older.take(Self::MAX_ADDRESSES - addresses.len()).copied().collect();
-        Summary { addresses, former_addresses, ..self }
+        Summary { addresses, former_addresses, deployment: *deployment, ..self }
     }
 }
 
@@ -341,6 +351,7 @@ mod tests {
             catalog,
             addresses: Vec::new(),
             former_addresses: Vec::new(),
+            deployment: None,
             clock: Clock(None),
         };
         Record { summary, payload, start: u64::MAX, part: part() }
@@ -348,12 +359,21 @@ mod tests {
 
     fn record_with_addresses() -> Record {
         let record = record(Payload::Catalog, SERVER);
-        Record { summary: record.summary.with_addresses(&[u64::MAX; 100]), ..record }
+        claimed(record, &[u64::MAX; 100], None)
     }
 
     fn record_with_former_addresses() -> Record {
         let record = record_with_addresses();
-        Record { summary: record.summary.with_addresses(&[u64::MAX - 1]), ..record }
+        claimed(record, &[u64::MAX - 1], None)
+    }
+
+    fn record_with_deployment() -> Record {
+        claimed(record_with_addresses(), &[u64::MAX - 1], Some(u64::MAX))
+    }
+
+    fn claimed(record: Record, addresses: &[u64], deployment: Option<u64>) -> Record {
+        let claimant = Claimant { addresses: addresses.into(), deployment };
+        Record { summary: record.summary.claimed_by(&claimant), ..record }
     }
 
     #[test]
@@ -374,6 +394,7 @@ mod tests {
         golden::check("log-record-with-server", &record(Payload::Envelopes, SERVER));
         golden::check("log-record-with-addresses", &record_with_addresses());
         golden::check("log-record-with-former-addresses", &record_with_former_addresses());
+        golden::check("log-record-with-deployment", &record_with_deployment());
         let mut with_clock = record(Payload::Envelopes, SERVER);
         with_clock.summary.clock = Clock(Some(i64::MAX));
         golden::check("log-record-with-clock", &with_clock);
@@ -399,5 +420,6 @@ mod tests {
         assert!(seal(&record(Payload::Catalog, SERVER)).len() <= MESSAGE_OVERHEAD_BYTES / 2);
         assert!(seal(&record_with_addresses()).len() <= MESSAGE_OVERHEAD_BYTES * 2 / 3);
         assert!(seal(&record_with_former_addresses()).len() <= MESSAGE_OVERHEAD_BYTES * 2 / 3);
+        assert!(seal(&record_with_deployment()).len() <= MESSAGE_OVERHEAD_BYTES * 3 / 4);
     }
 }

@@ -69,9 +69,11 @@ impl LastEnd {
     /// Adds what has been broadcast beyond it.
     pub fn with_broadcasts(self, heard: &RecentBroadcasts) -> LogEnd {
         let LastEnd { revision, summary, checkpoint, .. } = self;
-        let Some(Summary { tip, source, server, addresses, former_addresses, clock, .. }) = summary else {
-            let (saved, followed, addresses, former_addresses) = Default::default();
-            return LogEnd { revision, saved, followed, addresses, former_addresses };
+        let Some(Summary { tip, source, server, addresses, former_addresses, deployment, clock, .. }) =
+            summary
+        else {
+            let (saved, followed, addresses, former_addresses, deployment) = Default::default();
+            return LogEnd { revision, saved, followed, addresses, former_addresses, deployment };
         };
         let Tip { epoch, anchor, to } = heard.tip(tip.epoch).map_or(tip, |heard| heard.merge(tip));
         let saved = checkpoint.filter(|_| heard.forked != Some(epoch)).map(|checkpoint| SavedLog {
@@ -83,6 +85,6 @@ impl LastEnd {
             broadcast: to.frontier(),
             was_heard: heard.has_heard(epoch),
         });
-        LogEnd { revision, saved, followed: Some((source, server)), addresses, former_addresses }
+        LogEnd { revision, saved, followed: Some((source, server)), addresses, former_addresses, deployment }
     }
 }

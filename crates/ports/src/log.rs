@@ -166,6 +166,8 @@ pub struct LogEnd {
     pub addresses: Vec<u64>,
     /// Those that only earlier leaders of the epoch were given.
     pub former_addresses: Vec<u64>,
+    /// The last leader's [deployment](crate::Source::deployment). Earlier releases recorded none.
+    pub deployment: Option<u64>,
 }
 
 /// How often a standby calls [`LogWriter::refresh_tail`].
@@ -196,8 +198,8 @@ pub trait LogWriter: Send + Sync + 'static {
     /// The epoch and the server that the saved log names now. Any other leader has been replaced.
     async fn current_writer(&self) -> Result<Option<(Epoch, SourceServer)>, LogError>;
 
-    /// Has this process record these as [`LogEnd::addresses`] whenever it leads.
-    fn set_addresses(&self, addresses: Vec<u64>);
+    /// Has this process record these as [`LogEnd::addresses`] and [`LogEnd::deployment`] whenever it leads.
+    fn set_claim(&self, addresses: Vec<u64>, deployment: Option<u64>);
 
     /// Begins a new epoch, provided that the log is still at `revision`. The epoch starts just after `anchor`, with
     /// an empty catalog.

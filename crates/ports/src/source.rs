@@ -197,6 +197,11 @@ pub trait Source: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// A hash of the nodes' secret. Nothing else tells a physical copy at its original's address from that original.
+    fn deployment(&self) -> Option<u64> {
+        None
+    }
+
     /// Whether `open` chooses among several servers. If not, the operator has said which one is the primary.
     fn has_several_servers(&self) -> bool {
         false
@@ -234,8 +239,8 @@ pub trait SourceSession: Send + Sync + 'static {
         ""
     }
 
-    /// Whether the session that kept the shapes had none of this one's [addresses](Source::addresses). Nothing else tells
-    /// a physical copy from its original.
+    /// Whether the session that kept the shapes had none of this one's [addresses](Source::addresses), or was another
+    /// [deployment](Source::deployment)'s. Nothing else tells a physical copy from its original.
     async fn were_shapes_kept_elsewhere(&self) -> Result<bool, IngestError> {
         Ok(false)
     }

@@ -42,6 +42,8 @@ pub struct Config {
     pub slot: SlotPolicy,
     /// How long a reader role outlives its table. A dump that has the table names that role, and needs it to be restored.
     pub reader_retention: Duration,
+    /// See [`sv_ports::Source::deployment`].
+    pub deployment: Option<u64>,
 }
 
 /// What keeps the replication slot from filling the database's disk while no engine reads it.
@@ -72,6 +74,7 @@ impl Config {
             linger_after_doubt: Duration::from_secs(600),
             slot: SlotPolicy::Bounded,
             reader_retention: Duration::from_secs(24 * 3600),
+            deployment: None,
         }
     }
 
@@ -108,6 +111,7 @@ impl Config {
             name,
             slot: self.slot,
             reader_retention: self.reader_retention,
+            deployment: self.deployment,
             batch_interval: self.batch_interval,
             polls_catalog: self.polls_catalog,
             patience: Patience::new(self.read_patience),
@@ -122,6 +126,7 @@ pub struct Target {
     pub name: String,
     pub slot: SlotPolicy,
     pub reader_retention: Duration,
+    pub deployment: Option<u64>,
     pub batch_interval: Duration,
     pub polls_catalog: bool,
     pub patience: Patience,

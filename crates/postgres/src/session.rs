@@ -388,10 +388,14 @@ impl SourceSession for Session {
         #[derive(serde::Deserialize)]
         struct Kept {
             addresses: Option<Vec<u64>>,
+            deployment: Option<u64>,
         }
         let kept: Vec<Kept> = self.0.call(Priority::Move, KEPT_SHAPES, &[]).await?;
         let here = self.0.target.hosts.hashes();
-        Ok(kept.into_iter().filter_map(|it| it.addresses).any(|at| !at.iter().any(|it| here.contains(it))))
+        Ok(kept.into_iter().any(|Kept { addresses, deployment }| {
+            addresses.is_some_and(|at| !at.iter().any(|it| here.contains(it)))
+                || deployment.is_some() && deployment != self.0.target.deployment
+        }))
     }
 
     async fn kept_shapes(&self) -> Result<Vec<Arc<ShapesVersion>>, IngestError> {
@@ -407,6 +411,7 @@ impl SourceSession for Session {
         let mut kept = serde_json::json!(versions);
         for version in kept.as_array_mut().into_iter().flatten() {
             version["addresses"] = self.0.target.hosts.hashes().into();
+            version["deployment"] = self.0.target.deployment.into();
         }
         Ok(self.0.call(Priority::Move, sql, &[&in_ascii(&kept), slot, walsender]).await?)
     }

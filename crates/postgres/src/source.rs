@@ -372,6 +372,10 @@ impl Source for PostgresSource {
         }
     }
 
+    fn deployment(&self) -> Option<u64> {
+        self.target.deployment
+    }
+
     fn addresses(&self) -> Vec<u64> {
         self.target.hosts.hashes()
     }

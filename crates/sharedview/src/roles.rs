@@ -56,6 +56,14 @@ pub fn log_config(ServeArguments { limits, .. }: &ServeArguments) -> sv_log::Con
     sv_log::Config { max_age: limits.replay_age, max_bytes: limits.replay_bytes as u64, ..Default::default() }
 }
 
+/// See [`sv_ports::Source::deployment`]. Whoever reads the log or the engine's tables can see it.
+fn deployment(ServeArguments { cluster, access, .. }: &ServeArguments) -> u64 {
+    let secret = cluster.peer_secret.as_deref().or(access.secret.as_deref()).unwrap_or_default();
+    let hash =
+        blake3::derive_key("sharedview: the deployment that claims a log", secret.trim_end().as_bytes());
+    u64::from_le_bytes(*hash.first_chunk().expect("32 bytes"))
+}
+
 pub fn start_ingest(
     arguments: &ServeArguments,
     log: Arc<dyn LogWriter>,
@@ -67,6 +75,7 @@ pub fn start_ingest(
         batch_interval: arguments.limits.batch_interval,
         spool_directory: spill_directory.clone(),
         reader_retention: arguments.limits.retention,
+        deployment: Some(deployment(arguments)),
         ..arguments.source.config()?
     };
     let config = sv_ingest::Config {

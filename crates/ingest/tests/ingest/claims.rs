@@ -16,6 +16,7 @@ const ELSEWHERE: u64 = 2;
 async fn production() -> (World, Arc<Ingester>, Reader) {
     let world = World::new(config());
     world.database.set(|state| (state.addresses, state.server.timeline) = (vec![PRODUCTION], 2));
+    world.database.set(|state| state.deployment = Some(PRODUCTION));
     let (leader, reader) = (world.ingester(), world.reader());
     until_leading(&leader).await;
     reader.reach(world.database.commit([])).await;
@@ -213,12 +214,50 @@ async fn known_issue_a_dump_that_is_restored_on_a_new_server_is_followed_by_a_no
     assert!(comes_to_lead(&start(&world, &restored, None)).await, "nobody follows the restored database");
 }
 
-/// To the ingester this is a restart of Postgres, after which any node must be able to lead.
+fn with_other_secret(database: Database) -> Database {
+    database.set(|state| state.deployment = Some(ELSEWHERE));
+    database
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy has taken the log")]
-async fn known_issue_a_physical_copy_at_the_same_address_takes_no_log_that_has_no_leader() {
-    let (world, leader, _reader) = production().await;
-    let [_, copy, ..] = strangers(&world, PRODUCTION);
+async fn a_physical_copy_at_the_same_address_takes_no_log_of_nodes_with_another_secret() {
+    for (timeline, kinship) in [(2, Kinship::Unknown), (3, Kinship::Unknown), (3, Kinship::Promoted)] {
+        let ((world, leader, reader), directory) = (production().await, tempfile::tempdir().unwrap());
+        let copy = with_other_secret(copy_of(&world, timeline, kinship, PRODUCTION));
+        assert!(!comes_to_lead(&start(&world, &copy, None)).await && leader.is_leader());
+        drop(leader);
+        for directory in [None, Some(directory.path()), Some(directory.path())] {
+            assert!(!comes_to_lead(&start(&world, &copy, directory)).await, "the copy has taken the log");
+        }
+        let _leader = world.ingester();
+        reader.transaction(world.database.commit([])).await;
+        assert_eq!(reader.epochs(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_secret_can_change_if_the_server_has_run_all_along_or_the_node_has_kept_its_disk() {
+    for is_restarted in [false, true] {
+        let ((world, leader, _reader), directory) = (production().await, tempfile::tempdir().unwrap());
+        drop((start(&world, &world.database, Some(directory.path())), leader));
+        let database = with_other_secret(copy_of(&world, 2, Kinship::Unknown, PRODUCTION));
+        if !is_restarted {
+            let server = world.database.state().server;
+            database.set(|state| state.server = server);
+        }
+        let first = start(&world, &database, is_restarted.then(|| directory.path()));
+        assert!(comes_to_lead(&first).await);
+        sleep(seconds(15)).await;
+        drop(first);
+        database.set(|state| state.server.started_at += 1);
+        assert!(comes_to_lead(&start(&world, &database, None)).await, "the log lacks the new secret");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_names_no_secret_goes_to_a_node_with_any() {
+    let (world, leader, _reader) = World::running(config()).await;
     drop(leader);
-    assert!(!comes_to_lead(&start(&world, &copy, None)).await, "the copy has taken the log");
+    let restarted = with_other_secret(copy_of(&world, 2, Kinship::Unknown, PRODUCTION));
+    assert!(comes_to_lead(&start(&world, &restarted, None)).await);
 }

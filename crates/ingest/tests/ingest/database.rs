@@ -90,6 +90,7 @@ pub struct State {
     /// How it is related to every other server, if it is not at their address.
     pub kinship: Option<Kinship>,
     pub addresses: Vec<u64>,
+    pub deployment: Option<u64>,
     /// Each event with its transaction's position.
     pub log: Vec<(Position, SourceEvent)>,
     pub head: Position,
@@ -270,6 +271,10 @@ impl Source for Connection {
 
     fn kinship(&self, _: SourceServer) -> Kinship {
         self.database.state().kinship.unwrap_or(Kinship::SameAddress)
+    }
+
+    fn deployment(&self) -> Option<u64> {
+        self.database.state().deployment
     }
 
     fn addresses(&self) -> Vec<u64> {

@@ -149,7 +149,11 @@ async fn a_node_that_slept_through_a_change_and_a_restore_takes_the_change() -> 
     let ((file, mut first), (_file, sleeper)) =
         (container(&cluster, LOOSE).await?, container(&cluster, LOOSE).await?);
     // This shows that the sleeper has finished its start, and that a file may be larger than a message of the log.
-    change(&first, &file, &format!("revision = 1{}\n# {}", LOOSE.replace("retired", "early"), "x".repeat(3 << 20)))?;
+    change(
+        &first,
+        &file,
+        &format!("revision = 1{}\n# {}", LOOSE.replace("retired", "early"), "x".repeat(3 << 20)),
+    )?;
     eventually("the large file", PATIENCE, || rows(&sleeper, "early")).await?;
     sleeper.pause();
     change(&first, &file, &revised(2, &tight()))?;

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use sv_testbed::{Engine, Postgres, eventually};
+use sv_testbed::{Engine, EngineOptions, Postgres, eventually};
 
 use crate::TASKS;
 use crate::client::PATIENCE;
@@ -19,6 +19,12 @@ async fn restore(from: &Postgres, to: &Postgres) -> Result<()> {
     to.execute("DELETE FROM sharedview.facts", &[]).await?;
     to.execute("INSERT INTO sharedview.facts VALUES ('shapes', $1::text::json)", &[&kept]).await?;
     Ok(())
+}
+
+fn with_peer_secret(mut flags: EngineOptions, secret: &str) -> EngineOptions {
+    let name = flags.arguments.iter().position(|it| it == "--peer-secret").unwrap();
+    flags.arguments[name + 1] = secret.into();
+    flags
 }
 
 fn of_revision(revision: u32, shapes: &str) -> String {
@@ -335,14 +341,14 @@ async fn a_revision_with_no_pool_outlasts_a_move_to_a_new_database_in_a_dump_or_
 }
 
 #[tokio::test]
-#[should_panic(expected = "the original's shapes are served")]
-async fn known_issue_a_running_node_takes_the_shapes_of_a_physical_copy_at_its_originals_address() {
+async fn a_running_node_takes_no_shapes_from_a_physical_copy_at_its_originals_address() {
     let rows_after_refresh = async {
         let original = Postgres::start().await?;
         original.execute(TASKS).await?;
         let name = sv_testbed::Proxy::start(original.port())?;
-        let start = async |shapes: String| {
+        let start = async |shapes: String, secret: &str| {
             let (file, flags) = file_of(&shapes)?;
+            let flags = with_peer_secret(flags, secret);
             let url = Postgres::url_of_ports(&[name.port()]);
             let engine = Engine::start_with(flags.flag("--database-url", url)).await?;
             recorded(&engine, "database").await.map(|()| (file, engine))
@@ -352,11 +358,11 @@ async fn known_issue_a_running_node_takes_the_shapes_of_a_physical_copy_at_its_o
             copy.promote().await.map(|_| copy)
         };
         let mut first = copy().await?;
-        start(of_revision(2, LOOSE)).await?.1.stop().await?;
+        start(of_revision(2, LOOSE), "the-secret-of-staging").await?.1.stop().await?;
         let second = copy().await?;
         second.execute("INSERT INTO tasks VALUES (3, 1, 'refreshed')").await?;
         name.redirect(first.port());
-        let (_file, engine) = start(of_revision(1, &tight())).await?;
+        let (_file, engine) = start(of_revision(1, &tight()), "the-secret-of-production").await?;
         first.stop().await;
         name.redirect(second.port());
         eventually("the refresh", PATIENCE, async || {
@@ -394,4 +400,28 @@ async fn a_subscriber_follows_changes_of_the_shapes_and_keeps_the_last_for_a_mov
     assert_eq!(subscriber.query("SELECT FROM sharedview.facts", &[]).await?.len(), 1);
     moved.restart().await?;
     refuses(&moved, "added, mine, retired").await
+}
+
+#[tokio::test]
+async fn the_shapes_in_force_outlast_a_change_of_secret() -> Result<()> {
+    let (old, new) = (of_revision(1, LOOSE), of_revision(2, &tight()));
+    let (postgres, _file, mut first) = single(&new).await?;
+    recorded(&first, "database").await?;
+    first.stop().await?;
+    for (secret, keeps_log) in
+        [("the-second-secret-of-the-peers", true), ("the-third-secret-of-the-peers", false)]
+    {
+        for shapes in [&new, &old] {
+            let (_file, mut flags) = file_of(shapes)?;
+            flags.data_dir = keeps_log.then(|| first.data_dir());
+            let flags = with_peer_secret(flags, secret).flag("--database-url", postgres.url());
+            let mut engine = Engine::start_with(flags).await?;
+            match *shapes == new {
+                true => assert_eq!(first_rows(&engine).await?, [1]),
+                false => refuses(&engine, "added, mine, retired").await?,
+            }
+            engine.stop().await?;
+        }
+    }
+    Ok(())
 }
