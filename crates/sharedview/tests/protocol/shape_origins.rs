@@ -190,14 +190,14 @@ async fn a_restart_takes_back_a_file_that_a_canary_had_first() -> Result<()> {
 #[tokio::test]
 async fn restarts_go_back_and_forth_between_a_canarys_file_and_one_that_had_replaced_another() -> Result<()> {
     let (_postgres, cluster) = cluster().await?;
-    let (first, new) = (format!("# The first{LOOSE}"), format!("pool = 'customers'{}", tight()));
+    let (first, loose, new) = (format!("# The first{LOOSE}"), &*revised(1, LOOSE), of_revision(1, &tight()));
     let mut nodes = [container(&cluster, &first).await?, container(&cluster, &first).await?];
-    change(&nodes[0].1, &nodes[0].0, LOOSE)?;
-    fs::write(&nodes[1].0, LOOSE)?;
+    change(&nodes[0].1, &nodes[0].0, loose)?;
+    fs::write(&nodes[1].0, loose)?;
     let _canary = container(&cluster, &new).await?;
     let is_own = |shapes| format!("\"own\":{}", serde_json::json!(sv_model::FileId::of(shapes)));
-    let mut former = LOOSE;
-    for (shapes, expected) in [(&*new, &[1][..]), (LOOSE, &[1, 2]), (&*new, &[1])] {
+    let mut former = loose;
+    for (shapes, expected) in [(&*new, &[1][..]), (loose, &[1, 2]), (&*new, &[1])] {
         for (_, node) in &nodes {
             recorded(node, &is_own(former)).await?;
         }
@@ -214,43 +214,43 @@ async fn restarts_go_back_and_forth_between_a_canarys_file_and_one_that_had_repl
 
 #[tokio::test]
 async fn a_restart_with_another_file_after_a_move_leaves_the_former_fellows_in_doubt() -> Result<()> {
-    for new in [format!("# New{}", tight()), tight()] {
-        let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
-        let ((file, mut node), (_file, mut fellow)) =
-            (container(&before, &tight()).await?, container(&before, LOOSE).await?);
-        change(&node, &file, LOOSE)?;
-        for node in [&mut node, &mut fellow] {
-            recorded(node, "database").await?;
-            node.stop().await?;
-        }
-        let mut moved = Vec::new();
-        for (node, shapes) in [(&node, &*new), (&fellow, LOOSE)] {
-            let (file, mut flags) = file_of(shapes)?;
-            flags.data_dir = Some(node.data_dir());
-            let mut node = after.spawn_with("serve", flags)?;
-            node.wait_until_healthy().await?;
-            moved.push((file, node));
-        }
-        let (file, fellow) = &moved[1];
-        refuses(fellow, "added, mine, retired").await?;
-        change(fellow, file, &new)?;
-        assert_eq!((first_rows(&moved[0].1).await?, first_rows(fellow).await?), (vec![1], vec![1]));
+    let (loose, new) = (&*revised(1, LOOSE), revised(2, &tight()));
+    let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
+    let ((file, mut node), (_file, mut fellow)) =
+        (container(&before, &tight()).await?, container(&before, loose).await?);
+    change(&node, &file, loose)?;
+    for node in [&mut node, &mut fellow] {
+        recorded(node, "database").await?;
+        node.stop().await?;
     }
+    let mut moved = Vec::new();
+    for (node, shapes) in [(&node, &*new), (&fellow, loose)] {
+        let (file, mut flags) = file_of(shapes)?;
+        flags.data_dir = Some(node.data_dir());
+        let mut node = after.spawn_with("serve", flags)?;
+        node.wait_until_healthy().await?;
+        moved.push((file, node));
+    }
+    let (file, fellow) = &moved[1];
+    refuses(fellow, "added, mine, retired").await?;
+    change(fellow, file, &new)?;
+    assert_eq!((first_rows(&moved[0].1).await?, first_rows(fellow).await?), (vec![1], vec![1]));
     Ok(())
 }
 
 #[tokio::test]
 async fn a_node_that_moved_with_a_new_file_is_in_doubt_when_a_fellow_moves_with_another() -> Result<()> {
+    let loose = &*revised(1, LOOSE);
     let ((_postgres, before), (_other_postgres, after)) = (cluster().await?, cluster().await?);
     let ((file, mut node), (_file, mut fellow)) =
-        (container(&before, &tight()).await?, container(&before, LOOSE).await?);
-    change(&node, &file, LOOSE)?;
+        (container(&before, &tight()).await?, container(&before, loose).await?);
+    change(&node, &file, loose)?;
     for node in [&mut node, &mut fellow] {
         recorded(node, "database").await?;
         node.stop().await?;
     }
-    let (second, mut moved) = (format!("# Second{LOOSE}"), Vec::new());
-    for (node, shapes) in [(&node, &second), (&fellow, &format!("# Third{}", tight()))] {
+    let (second, mut moved) = (revised(2, LOOSE), Vec::new());
+    for (node, shapes) in [(&node, &second), (&fellow, &revised(3, &tight()))] {
         let (file, mut flags) = file_of(shapes)?;
         flags.data_dir = Some(node.data_dir());
         let mut node = after.spawn_with("serve", flags)?;
@@ -259,13 +259,13 @@ async fn a_node_that_moved_with_a_new_file_is_in_doubt_when_a_fellow_moves_with_
         moved.push((file, node));
     }
     let (file, node) = &moved[0];
-    warns(node, "may be for other nodes").await?;
+    warns(node, "a higher `revision`").await?;
     refuses(node, "added, mine, retired").await?;
 
     // It may have joined other nodes, so a signal to it must not give its file to its former fellows.
-    change(node, file, &second)?;
+    change(node, file, &of_revision(4, LOOSE))?;
     assert_eq!((first_rows(node).await?, first_rows(&moved[1].1).await?), (vec![1, 2], vec![1]));
-    refuses(&container(&after, LOOSE).await?.1, "added, mine, retired").await
+    refuses(&container(&after, loose).await?.1, "added, mine, retired").await
 }
 
 #[tokio::test]
