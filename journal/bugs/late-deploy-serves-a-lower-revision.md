@@ -17,3 +17,16 @@ Every file with a `revision` or a `pool` is logged. In a pool, a running node wi
 ## Test
 
 `a_lower_revision_is_not_served_where_no_directory_is_kept`, in [`shape_deploys.rs`](../../crates/sharedview/tests/protocol/shape_deploys.rs).
+
+## A file with no revision
+
+That fix left a late deploy free to bring back a looser shape if the files had no revision, or the same one. A cluster now refuses such a change, at a signal and at a start.
+
+- **Requiring `revision` and `pool` in every cluster's file** was the first plan. It would have stopped every first deployment for a rule that matters only at the second.
+- **Comparing only with the file in force** misses the commonest case. A container with an empty directory knows no earlier file, so its changed file looks like a first one. So a cluster logs its first file too, and an unrelated file with no pool, the same revision and a shape of the same name is a *rival*. The node refuses the shapes that differ, and fails its health check. If two rivals are logged at once, the later contests the earlier.
+
+A node that restarts with a file that has been replaced stays healthy, as before. Two files for different nodes that share a shape's name now need a `pool`. A signal with the file in force no longer withdraws a change that is on its way, since that has a higher revision.
+
+A single process keeps its rule. The file that its operator last gave it is the only instruction there is, and a restart with an earlier one is the documented rollback. A file that adds a `pool` is the first of that pool, so a node can still go back from it to a file that other nodes may have.
+
+The test is `a_changed_file_in_a_cluster_must_raise_its_revision`, in the same file. The clusters' other tests, and the fault campaign, now give their changed files revisions.
