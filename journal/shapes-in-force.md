@@ -52,7 +52,7 @@ With no `revision`, a late deploy of B after A, B and A cannot be told from a se
 
 [No node can fix that late deploy](bugs/rollback-to-a-lower-revision-keeps-the-higher.md#a-late-deploy-with-no-revision). It has an expected failure in [`shape_instructions.rs`](../crates/sharedview/tests/protocol/shape_instructions.rs).
 
-[A physical copy at the original's address](bugs/physical-copy-brings-its-shapes-along.md#what-is-left) takes the original's shapes. A standby does not own its directory and saves no date, so its own restart counts as a new deploy.
+[A physical copy at the original's address](bugs/physical-copy-brings-its-shapes-along.md#at-the-very-same-address) takes the original's shapes. A standby does not own its directory and saves no date, so its own restart counts as a new deploy.
 
 After a promotion, a change that was signalled just before can wait about 10 s, since its node first waits for the old primary's position. The node warns meanwhile. That wait has an expected failure in [`incarnations.rs`](../crates/serve/tests/serve/incarnations.rs).
 
