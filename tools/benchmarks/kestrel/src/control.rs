@@ -4,14 +4,18 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::now;
 
 const PINGS: usize = 20;
+/// See [`Peer::watch_host`].
+const SILENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Part {
@@ -50,6 +54,18 @@ impl Peer {
     fn new(stream: TcpStream) -> Result<Peer> {
         stream.set_nodelay(true)?;
         Ok(Peer { host: stream.peer_addr()?.ip(), stream, clock_offset: 0, clock_error: 0, joined_at: now() })
+    }
+
+    /// Makes the connection fail if the other machine stops acknowledging packets. A process that is only slow is waited for.
+    pub fn watch_host(&self) -> Result<()> {
+        let (socket, second) = (SockRef::from(&self.stream), Duration::from_secs(1));
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second))?;
+        Ok(socket.set_tcp_user_timeout(Some(SILENCE))?)
+    }
+
+    /// Whether [`Peer::receive`] would find something, or fail.
+    pub fn has_message(&self) -> bool {
+        self.stream.peek(&mut [0]).now_or_never().is_some()
     }
 
     /// Waits for the coordinator, which may start later.
@@ -119,11 +135,6 @@ impl Peer {
         self.send(request).await?;
         self.receive().await
     }
-}
-
-/// Sends a request to every peer at once, and returns their answers in order.
-pub async fn ask_all<T: DeserializeOwned>(peers: &mut [Peer], request: &impl Serialize) -> Result<Vec<T>> {
-    futures::future::try_join_all(peers.iter_mut().map(|peer| peer.ask(request))).await
 }
 
 #[cfg(test)]

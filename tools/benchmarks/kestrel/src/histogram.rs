@@ -7,12 +7,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Histogram(BTreeMap<u64, u64>);
 
+/// Rounds a duration up, so that no figure is better than the truth.
+pub fn bucket(micros: i64) -> u64 {
+    let micros = micros.max(1) as u64;
+    micros.next_multiple_of(1 << micros.ilog2().saturating_sub(7))
+}
+
 impl Histogram {
-    /// Records a duration. It is rounded up, so that no figure is better than the truth.
     pub fn record(&mut self, micros: i64) {
-        let micros = micros.max(1) as u64;
-        let step = 1 << micros.ilog2().saturating_sub(7);
-        *self.0.entry(micros.next_multiple_of(step)).or_default() += 1;
+        *self.0.entry(bucket(micros)).or_default() += 1;
     }
 
     pub fn merge(&mut self, other: &Histogram) {

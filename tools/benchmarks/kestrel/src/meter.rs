@@ -1,5 +1,7 @@
 //! CPU, memory and disk, as the kernel counts them.
 
+mod threads;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -11,15 +13,20 @@ use futures::future::BoxFuture;
 use nix::unistd::{SysconfVar, sysconf};
 use serde::{Deserialize, Serialize};
 
+pub use self::threads::Thread;
 use crate::control::{Part, Peer};
 
 /// Processes in these roles are measured, but are not the engine's.
-pub const OUTSIDE_ENGINE: [&str; 7] =
-    ["postgres", "walsender", "proxy", "clients", "writers", OTHERS, STOLEN];
+pub const OUTSIDE_ENGINE: [&str; 8] =
+    ["postgres", READS, "walsender", "proxy", GENERATOR, "writers", OTHERS, STOLEN];
+/// The backends of Postgres that answer the engine's queries.
+pub const READS: &str = "postgres_reads";
+/// The workers.
+pub const GENERATOR: &str = "clients";
 /// The rest of the machine, which shows whether the run had it to itself.
 const OTHERS: &str = "others";
 /// The time for which a virtual machine's cores waited for the host's.
-const STOLEN: &str = "stolen";
+pub const STOLEN: &str = "stolen";
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -31,7 +38,21 @@ pub struct Usage {
     pub free_disk_bytes: u64,
 }
 
+impl Usage {
+    pub fn seconds(&self) -> f64 {
+        self.user_seconds + self.system_seconds
+    }
+}
+
 pub type Reading = BTreeMap<String, Usage>;
+
+/// One reading of one machine.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Host {
+    pub name: String,
+    pub roles: Reading,
+    pub threads: Vec<Thread>,
+}
 
 pub fn add(reading: &mut Reading, role: &str, usage: Usage) {
     let total = reading.entry(role.to_owned()).or_default();
@@ -49,7 +70,7 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn read(&mut self, processes: &[(String, u32)], folders: &[(String, PathBuf)]) -> Reading {
+    pub fn read(&mut self, processes: &[(String, u32)], folders: &[(String, PathBuf)]) -> Host {
         self.processes.values_mut().for_each(|(_, usage)| usage.resident_bytes = 0);
         for (role, pid) in processes {
             if let Some(usage) = usage_of(*pid) {
@@ -75,22 +96,41 @@ impl Meter {
                 nix::sys::statvfs::statvfs(folder).map(|disk| disk.blocks_available() * disk.fragment_size());
             add(&mut reading, role, Usage { free_disk_bytes: free.unwrap_or(0), ..Usage::default() });
         }
-        reading
+        let threads = processes.iter().flat_map(|(role, pid)| threads::threads_of(role, *pid)).collect();
+        Host { name: "coordinator".into(), roles: reading, threads }
+    }
+}
+
+/// The `stat` file of a process or a thread.
+struct Stat(String);
+
+impl Stat {
+    fn read(folder: &Path) -> Option<Stat> {
+        fs::read_to_string(folder.join("stat")).ok().map(Stat)
+    }
+
+    fn name(&self) -> Option<&str> {
+        Some(self.0.rsplit_once(") ")?.0.split_once('(')?.1)
+    }
+
+    /// They are numbered as in proc(5).
+    fn field(&self, number: usize) -> Option<&str> {
+        self.0.rsplit_once(") ")?.1.split(' ').nth(number - 3)
+    }
+
+    /// Outside the kernel, and in it.
+    fn seconds(&self) -> Option<(f64, f64)> {
+        let ticks = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
+        let seconds = |number| Some(self.field(number)?.parse::<f64>().ok()? / ticks);
+        seconds(14).zip(seconds(15))
     }
 }
 
 pub fn usage_of(pid: u32) -> Option<Usage> {
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
-    // Numbered as in proc(5).
-    let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    let ticks = sysconf(SysconfVar::CLK_TCK).ok()?? as f64;
-    Some(Usage {
-        user_seconds: field(14)? as f64 / ticks,
-        system_seconds: field(15)? as f64 / ticks,
-        resident_bytes: field(24)? * sysconf(SysconfVar::PAGE_SIZE).ok()?? as u64,
-        ..Usage::default()
-    })
+    let stat = Stat::read(format!("/proc/{pid}").as_ref())?;
+    let (user_seconds, system_seconds) = stat.seconds()?;
+    let resident_bytes = stat.field(24)?.parse::<u64>().ok()? * sysconf(SysconfVar::PAGE_SIZE).ok()?? as u64;
+    Some(Usage { user_seconds, system_seconds, resident_bytes, ..Usage::default() })
 }
 
 /// The whole machine's, and the seconds that were [`STOLEN`].
@@ -117,23 +157,23 @@ fn disk_bytes(folder: &Path) -> u64 {
 /// The coordinator's end of [`serve`]. If a machine is slow to answer or has gone, its last reading is used.
 pub struct RemoteMeter {
     /// The next reading. It is requested when first awaited, and is kept if the wait times out.
-    answer: Option<BoxFuture<'static, Result<(Peer, Reading)>>>,
-    last: Reading,
+    answer: Option<BoxFuture<'static, Result<(Peer, Host)>>>,
+    last: Host,
 }
 
 impl RemoteMeter {
     const PATIENCE: Duration = Duration::from_millis(500);
 
     pub fn new(peer: Peer) -> RemoteMeter {
-        RemoteMeter { answer: Some(Box::pin(Self::ask(peer))), last: Reading::new() }
+        RemoteMeter { answer: Some(Box::pin(Self::ask(peer))), last: Host::default() }
     }
 
-    async fn ask(mut peer: Peer) -> Result<(Peer, Reading)> {
-        let reading = peer.ask(&()).await?;
+    async fn ask(mut peer: Peer) -> Result<(Peer, Host)> {
+        let reading = Host { name: peer.host.to_string(), ..peer.ask(&()).await? };
         Ok((peer, reading))
     }
 
-    pub async fn read(&mut self) -> &Reading {
+    pub async fn read(&mut self) -> &Host {
         let Some(answer) = &mut self.answer else { return &self.last };
         match tokio::time::timeout(Self::PATIENCE, answer).await {
             Ok(Ok((peer, last))) => *self = RemoteMeter { last, ..RemoteMeter::new(peer) },

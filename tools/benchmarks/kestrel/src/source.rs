@@ -1,5 +1,8 @@
 //! What a run needs to know from its source, whether that is Postgres or the log producer.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
@@ -71,6 +74,24 @@ impl History {
     }
 }
 
+/// The time at which the writes end. Its clones share it, so that a run can be stopped early.
+#[derive(Clone)]
+pub struct Deadline(Arc<AtomicI64>);
+
+impl Deadline {
+    pub fn new(at: i64) -> Deadline {
+        Deadline(Arc::new(at.into()))
+    }
+
+    pub fn at(&self) -> i64 {
+        self.0.load(Relaxed)
+    }
+
+    pub fn bring_forward(&self, to: i64) {
+        self.0.fetch_min(to, Relaxed);
+    }
+}
+
 /// What the coordinator tells a log producer. Times are by the coordinator's clock.
 #[derive(Serialize, Deserialize)]
 pub enum ProducerRequest {
@@ -79,6 +100,8 @@ pub enum ProducerRequest {
     /// Answered every second with `Some` of the [`History`] since, and with `None` after the last. The producer's
     /// memory counts as the engine's, so it does not keep them.
     Write { from: i64, until: i64 },
+    /// Ends the writes early, if they are still going on. It has no answer.
+    Stop,
     /// Answered with every [`SourceRead`].
     Reads,
 }

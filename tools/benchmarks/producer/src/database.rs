@@ -7,7 +7,7 @@ use kestrel::model::profile::SECOND;
 use kestrel::model::state::{Change, Commit, Index, State};
 use kestrel::model::traffic::Traffic;
 use kestrel::run::Load;
-use kestrel::source::{History, SourceRead};
+use kestrel::source::{Deadline, History, SourceRead};
 use parking_lot::Mutex;
 use sv_model::Position;
 use sv_ports::{Anchor, CatalogEvent, SourceEvent};
@@ -90,13 +90,13 @@ impl Database {
     }
 
     /// Commits each write when it is due. It blocks until the last.
-    pub fn write(&self, from: i64, until: i64) {
+    pub fn write(&self, from: i64, until: &Deadline) {
         let Load { profile, world, subscribers } = self.load;
-        let seconds = 0..((until - from) / SECOND) as u32;
+        let seconds = 0..((until.at() - from) / SECOND) as u32;
         let writes: u64 = seconds.map(|second| u64::from(profile.commits_in(second))).sum();
         self.inner.lock().state.expect_writes(writes as usize);
         for (due, write) in
-            Traffic::new(profile, world, subscribers, from).take_while(|(due, _)| *due < until)
+            Traffic::new(profile, world, subscribers, from).take_while(|(due, _)| *due < until.at())
         {
             while due > self.now() {
                 self.grown.notify_one();
@@ -160,7 +160,8 @@ impl Database {
             let inner = &mut *self.inner.lock();
             let transactions = inner.log.range(first - inner.dropped..).take(TRANSACTIONS_AT_A_TIME);
             after.0 = after.0.max((first + transactions.len()) as u64 * STRIDE);
-            inner.history.sent.push((self.now(), after.0 + 1));
+            // The report takes a commit to have been sent at the last sample that is not past it.
+            inner.history.sent.extend([first as u64 * STRIDE, after.0].map(|it| (self.now(), it + 1)));
             transactions.cloned().collect()
         };
         let mut events = Vec::new();

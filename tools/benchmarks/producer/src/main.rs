@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail};
 use clap::Parser;
 use kestrel::control::{Part, Peer};
 use kestrel::run::Load;
-use kestrel::source::{History, ProducerRequest};
+use kestrel::source::{Deadline, History, ProducerRequest};
 use sv_cluster::net::{self, AnnouncementChannel, Credentials};
 use sv_cluster::wire::Secret;
 use sv_cluster::{ClusterNode, Roster};
@@ -55,13 +55,19 @@ async fn main() -> Result<()> {
     while let Ok(request) = coordinator.receive().await {
         match request {
             ProducerRequest::Write { from, until } => {
-                let mut writing = tokio::task::spawn_blocking(move || database.write(from, until));
+                let until = Deadline::new(until);
+                let (stop, mut writing) =
+                    (until.clone(), tokio::task::spawn_blocking(move || database.write(from, &until)));
                 while timeout(Duration::from_secs(1), &mut writing).await.ok().transpose()?.is_none() {
                     coordinator.send(&Some(database.take_history())).await?;
+                    if coordinator.has_message() {
+                        stop.bring_forward(from);
+                    }
                 }
                 coordinator.send(&Some(database.take_history())).await?;
                 coordinator.send(&None::<History>).await?;
             }
+            ProducerRequest::Stop => {}
             ProducerRequest::Reads => coordinator.send(&database.reads()).await?,
             ProducerRequest::Load { .. } => bail!("a producer has one load"),
         }

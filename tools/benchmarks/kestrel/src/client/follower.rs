@@ -22,6 +22,7 @@ use super::records::{Assignment, Cause, Count, Outcome, Progress};
 use super::screen::Screen;
 use super::timings::Receipt;
 use crate::model::oracle::Owed;
+use crate::model::phases::Phase;
 use crate::model::profile::SECOND;
 use crate::model::random::Random;
 use crate::model::screens;
@@ -41,6 +42,7 @@ pub struct Shared {
     pub progress: RefCell<Progress>,
     pub outcome: RefCell<Outcome>,
     pub receipts: RefCell<Vec<Receipt>>,
+    pub phase: Cell<Option<Phase>>,
     /// How many clients there have been that could have a screen.
     viewers: Cell<u32>,
     next_client: Cell<u32>,
@@ -51,7 +53,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(assignment: Assignment, clock_offset: i64) -> Rc<Shared> {
         let random = Random::new(assignment.seed, 1_000 + assignment.index as u64).into();
-        let (progress, outcome, receipts, viewers, turn) = Default::default();
+        let (progress, outcome, receipts, phase, viewers, turn) = Default::default();
         let next_client = Cell::new((assignment.index as u32) << CLIENT_BITS);
         Rc::new(Shared {
             assignment,
@@ -60,10 +62,16 @@ impl Shared {
             progress,
             outcome,
             receipts,
+            phase,
             viewers,
             next_client,
             turn,
         })
+    }
+
+    /// Whether the part of the load that a phase measures is on.
+    pub fn has(&self, part: Phase) -> bool {
+        self.phase.get().is_none_or(|phase| phase == part)
     }
 
     pub fn number_client(&self) -> u32 {
@@ -339,7 +347,7 @@ impl Follower {
         let mut progress = self.shared.progress.borrow_mut();
         progress.add(Count::Rows, message.operation.is_some().into());
         if let (Some(due), None) = (message.due, self.behind) {
-            progress.lag.record(self.arrived + self.shared.clock_offset - due);
+            progress.note_change(due, self.arrived + self.shared.clock_offset, self.shared.now());
         }
         drop(progress);
         if let (true, Some(offset)) = (streams, message.resumes_from()) {

@@ -10,6 +10,7 @@ pub mod real;
 pub mod records;
 pub mod screen;
 mod silent_nodes;
+pub mod stages;
 pub mod timings;
 pub mod tls;
 pub(crate) mod websocket;

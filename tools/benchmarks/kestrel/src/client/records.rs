@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::timings::Timetable;
 use crate::histogram::Histogram;
 use crate::model::oracle::{Claim, Owed};
+use crate::model::phases::Phase;
 use crate::model::screens::Companion;
 use crate::model::subscribers::{Habit, Kind, Subscription};
 use crate::people::crowd::Setting;
@@ -43,10 +44,12 @@ pub struct Assignment {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with [`Progress`], as are the next three.
+    /// Answered with [`Progress`], as are the next four.
     Progress,
     /// These nodes, and no others, have stopped answering their health checks.
     Silent(Vec<u16>),
+    /// Clients do only what belongs to this phase, or with `None` everything.
+    Phase(Option<Phase>),
     /// Stalled readers stop, and clients begin to leave and to arrive.
     Begin,
     /// Churn stops, and sleepers come back.
@@ -101,6 +104,8 @@ pub struct Progress {
     /// Delays since the last report, counted from when each write was due. They are shown as progress, and no
     /// gate uses them.
     pub lag: Histogram,
+    /// For how long those changes then lay in their sockets.
+    pub own: Histogram,
     /// Errors and broken rules, and how often each was seen.
     pub complaints: BTreeMap<String, u64>,
 }
@@ -119,13 +124,28 @@ impl Progress {
         self.get(Count::Opened) - self.get(Count::Settled)
     }
 
-    pub fn merged(parts: &[Progress]) -> Progress {
+    /// What is left of a worker that has been lost.
+    pub fn without_clients(&self) -> Progress {
+        let mut left =
+            Progress { counts: self.counts, complaints: self.complaints.clone(), ..Progress::default() };
+        left.add(Count::Settled, self.opening());
+        left
+    }
+
+    /// Records a change that was due, reached its socket and was read at these times.
+    pub fn note_change(&mut self, due: i64, arrived: i64, read: i64) {
+        self.lag.record(arrived - due);
+        self.own.record(read - arrived);
+    }
+
+    pub fn merged<'a>(parts: impl IntoIterator<Item = &'a Progress>) -> Progress {
         let mut whole = Progress::default();
         for part in parts {
             whole.counts.iter_mut().zip(part.counts).for_each(|(sum, count)| *sum += count);
             whole.current += part.current;
             whole.behind += part.behind;
             whole.lag.merge(&part.lag);
+            whole.own.merge(&part.own);
             for (complaint, count) in &part.complaints {
                 *whole.complaints.entry(complaint.clone()).or_default() += count;
             }
@@ -188,7 +208,22 @@ pub struct Outcome {
     pub waits: Vec<Wait>,
     pub owed: Vec<Owed>,
     pub refetched_at: Vec<i64>,
-    /// The positions of the transactions that this worker's clients received, in order, and how many received each.
-    /// The coordinator answers with a [`Timetable`] of them.
-    pub positions: Vec<(u64, u32)>,
+    /// The positions of the transactions that this worker's clients received, in order. The coordinator answers with a
+    /// [`Timetable`] of them.
+    pub positions: Vec<(u64, Reach)>,
+}
+
+/// How many clients received a transaction, and when it reached the first one's socket.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reach {
+    pub clients: u32,
+    pub first_at: i64,
+}
+
+impl Reach {
+    pub const NOBODY: Reach = Reach { clients: 0, first_at: i64::MAX };
+
+    pub fn add(&mut self, clients: u32, first_at: i64) {
+        *self = Reach { clients: self.clients + clients, first_at: self.first_at.min(first_at) };
+    }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::stages::Stages;
 use crate::control::Drift;
 use crate::histogram::Histogram;
 use crate::model::oracle::Owed;
@@ -54,6 +55,8 @@ pub struct Committed {
     pub at: i64,
     /// When the source had sent it to the engine.
     pub sent_at: Option<i64>,
+    /// When it reached the first socket of any client.
+    pub first_at: i64,
     /// When the bare reader had it, if a backfill was holding that reader up.
     pub bare_read_at: Option<i64>,
     pub class: Class,
@@ -64,6 +67,8 @@ pub struct Committed {
 #[derive(Serialize, Deserialize)]
 pub struct Timetable {
     pub start: i64,
+    /// How long the measured run is. The seconds after it have the kills.
+    pub seconds: i64,
     pub drift: Drift,
     /// By position, in order.
     pub commits: Vec<(u64, Committed)>,
@@ -142,6 +147,8 @@ pub struct Timings {
     /// The same, split at the moment when the source sent the commit to the engine.
     pub in_source: Histogram,
     pub in_engine: Histogram,
+    /// The ordinary changes and the broadcasts of the measured run.
+    pub stages: [Stages; 2],
     /// Those that took over [`LATE`], by second and the serve node that sent them.
     pub late: BTreeMap<(i64, u16), Histogram>,
     pub behind_bare_reader: Histogram,
@@ -152,7 +159,7 @@ pub struct Timings {
 }
 
 impl Timings {
-    pub fn new(receipts: &[Receipt], timetable: &Timetable) -> Timings {
+    pub fn new<'a>(receipts: impl IntoIterator<Item = &'a Receipt>, timetable: &Timetable) -> Timings {
         let mut timings = Timings::default();
         for receipt in receipts {
             let found = timetable.commits.binary_search_by_key(&receipt.position, |(position, _)| *position);
@@ -170,14 +177,20 @@ impl Timings {
                     Some(handover) if commit.at < handover.end && handover.start < received_at => {
                         timings.handed_over.record(received_at - commit.at, receipt.own.into())
                     }
-                    _ => timings.record(receipt, commit, second, received_at),
+                    _ => timings.record(receipt, commit, (second, second < timetable.seconds), received_at),
                 }
             }
         }
         timings
     }
 
-    fn record(&mut self, receipt: &Receipt, commit: Committed, second: i64, received_at: i64) {
+    fn record(
+        &mut self,
+        receipt: &Receipt,
+        commit: Committed,
+        (second, is_measured): (i64, bool),
+        received_at: i64,
+    ) {
         let (took, unasked) =
             (received_at - commit.at, (receipt.asked_at - commit.at).clamp(0, receipt.asked_late.into()));
         let own = took.min(i64::from(receipt.own) + unasked);
@@ -205,6 +218,16 @@ impl Timings {
             self.in_source.record(sent_at - commit.at);
             self.in_engine.record(received_at - sent_at);
         }
+        if is_measured {
+            let [sent, first] =
+                [commit.sent_at.unwrap_or(commit.at), commit.first_at].map(|at| at - commit.at);
+            self.stages[usize::from(commit.class == Class::Broadcast)].record([
+                sent,
+                first,
+                took - own,
+                took,
+            ]);
+        }
     }
 
     /// Adds another worker's timings, except for `late`, which the caller records together with that worker's
@@ -219,6 +242,7 @@ impl Timings {
         self.kinds.merge(&other.kinds);
         self.in_source.merge(&other.in_source);
         self.in_engine.merge(&other.in_engine);
+        self.stages.iter_mut().zip(&other.stages).for_each(|(stages, other)| stages.merge(other));
         self.behind_bare_reader.merge(&other.behind_bare_reader);
         for (client, second) in &other.kept_waiting {
             let latest = self.kept_waiting.entry(*client).or_default();

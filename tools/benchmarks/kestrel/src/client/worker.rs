@@ -1,5 +1,6 @@
 //! A process of up to 15,000 clients on one thread.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,9 +10,10 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 
 use super::follower::{Follower, Shared};
-use super::records::{Assignment, Count, Outcome, Request};
+use super::records::{Assignment, Count, Outcome, Reach, Request};
 use super::timings::Timings;
 use crate::control::{Part, Peer};
+use crate::model::phases::Phase;
 use crate::model::subscribers::{Habit, Subscription};
 use crate::people::crowd::{Crowd, People};
 
@@ -79,6 +81,7 @@ async fn obey<All: 'static, Churn: Future<Output = All> + 'static>(
     loop {
         match peer.receive().await? {
             Request::Progress => {}
+            Request::Phase(phase) => shared.phase.set(phase),
             Request::Silent(nodes) => {
                 let address = |node| shared.assignment.nodes[usize::from(node)];
                 super::silent_nodes::give_up(nodes.into_iter().map(address).collect())?
@@ -98,12 +101,13 @@ async fn obey<All: 'static, Churn: Future<Output = All> + 'static>(
                 continue;
             }
             Request::Time(timetable) => {
-                let timings = Timings::new(&shared.receipts.borrow(), &timetable);
+                let timings = Timings::new(shared.receipts.borrow().iter(), &timetable);
                 return peer.send(&timings).await;
             }
         }
         let progress = shared.progress.borrow().clone();
         shared.progress.borrow_mut().lag = Default::default();
+        shared.progress.borrow_mut().own = Default::default();
         peer.send(&progress).await?;
     }
 }
@@ -132,8 +136,12 @@ async fn churn(shared: Rc<Shared>, mut clients: Clients, mut ended: oneshot::Rec
     }
     let mut ticks = tokio::time::interval(Duration::from_secs_f64(1.0 / shared.assignment.churn_per_second));
     let mut unread = shared.assignment.unread.iter().copied();
-    for resumes in [false, true].into_iter().cycle() {
+    loop {
         tokio::select! { _ = ticks.tick() => {}, _ = &mut ended => break }
+        if !shared.has(Phase::Reconnections) {
+            continue;
+        }
+        let resumes = shared.progress.borrow().get(Count::Left) % 2 == 1;
         if began.elapsed() >= shared.assignment.sleepers_leave_after {
             for running in std::mem::take(&mut clients.sleepy) {
                 clients.asleep.push(running.stop().await);
@@ -191,8 +199,12 @@ async fn finish(clients: Clients) {
 }
 
 fn outcome(shared: &Shared) -> Outcome {
-    let mut positions: Vec<_> = shared.receipts.borrow().iter().map(|receipt| receipt.position).collect();
-    positions.sort_unstable();
-    let positions = positions.chunk_by(u64::eq).map(|same| (same[0], same.len() as u32)).collect();
-    Outcome { positions, ..shared.outcome.take() }
+    let mut positions = BTreeMap::new();
+    for receipt in shared.receipts.borrow().iter() {
+        positions
+            .entry(receipt.position)
+            .or_insert(Reach::NOBODY)
+            .add(1, receipt.at - i64::from(receipt.own));
+    }
+    Outcome { positions: positions.into_iter().collect(), ..shared.outcome.take() }
 }

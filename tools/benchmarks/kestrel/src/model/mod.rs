@@ -6,6 +6,7 @@ pub mod lists;
 pub mod maintenance;
 pub mod oracle;
 pub mod overload;
+pub mod phases;
 pub mod profile;
 pub mod random;
 pub mod screens;

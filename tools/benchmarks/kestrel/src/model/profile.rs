@@ -48,6 +48,8 @@ pub struct Profile {
     /// has the `level` gate.
     pub retention: Option<u32>,
     pub overload: Option<Overload>,
+    /// Whether [phases](super::phases) come before the measured run.
+    pub has_phases: bool,
     pub engine_cores: Option<f64>,
     pub engine_gib: Option<f64>,
 }
@@ -70,6 +72,7 @@ impl Profile {
             seconds: 180,
             retention: None,
             overload: None,
+            has_phases: false,
             engine_cores: Some(128.0),
             engine_gib: Some(120.0),
         };

@@ -188,7 +188,9 @@ impl<'a> Traffic<'a> {
         self.deliveries_owed -= f64::from(self.subscribers.reach(world, &task));
         self.appointments.push_back((due + SECOND / 2, Write::Edit(task.id..task.id + 1)));
 
-        let Ok(second) = u32::try_from((due - self.start - WARM_UP).div_euclid(SECOND)) else { return };
+        let Ok(second) = u32::try_from((due - self.start - self.profile.lead_in()).div_euclid(SECOND)) else {
+            return;
+        };
         let Some((storm, gives)) = Storm::due(second, self.profile, world) else { return };
         let write = match storm {
             Storm::Member(user) => Write::Set(Link::Member { team: GIANT_TEAM, user }, gives),
@@ -369,21 +371,26 @@ impl Iterator for Traffic<'_> {
     type Item = (i64, Write);
 
     fn next(&mut self) -> Option<(i64, Write)> {
-        let measured = u32::try_from(self.second - WARM_UP / SECOND);
-        let rate =
-            i64::from(measured.map_or(self.profile.commits_per_second, |it| self.profile.commits_in(it)));
+        let profile = self.profile;
+        let (phase, measured) =
+            (profile.phase_at(self.second as u32), u32::try_from(self.second - profile.lead_in() / SECOND));
+        let usual =
+            (measured.map_or(profile.commits_per_second, |it| profile.commits_in(it)), profile.concerned);
+        let (rate, share) = phase.map_or(usual, |phase| phase.writes(profile));
+        let rate = i64::from(rate);
         let due = self.start + self.second * SECOND + self.count * SECOND / rate;
-        if self.count == 0 {
+        if self.count == 0 && phase.is_none() {
             self.plan_second(due);
         }
         self.count = (self.count + 1) % rate;
         self.second += i64::from(self.count == 0);
-        self.deliveries_owed += self.profile.concerned * MEAN_REACH;
+        self.deliveries_owed += share * MEAN_REACH;
         if let Some((_, write)) = self.appointments.pop_front_if(|(at, _)| *at <= due) {
             return Some((due, write));
         }
-        let concerned = self.random.chance(self.profile.concerned);
+        let concerned = self.random.chance(share);
         let write = match self.random.unit() {
+            _ if phase.is_some() => self.write_task(due, concerned),
             ..LINK_SHARE => self.write_link(due, |traffic| traffic.link(concerned)),
             ..ROUGH_LINK_SHARE if self.profile.mix.dependencies => self.write_dependency(due, concerned),
             _ => self.write_task(due, concerned),

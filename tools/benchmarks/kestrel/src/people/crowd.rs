@@ -18,6 +18,7 @@ use crate::client::Shared;
 use crate::client::http::Connection;
 use crate::client::records::Count;
 use crate::client::tls::{ClientConfig, trusting};
+use crate::model::phases::Phase;
 use crate::model::profile::Profile;
 use crate::model::subscribers::{Kind, Subscription};
 use crate::model::world::World;
@@ -50,6 +51,7 @@ pub struct Crowd {
     /// Whether people open queries.
     pub is_active: Cell<bool>,
     pub(super) world: World,
+    /// For how long they come and go, before any node is killed.
     seconds: u32,
     tls: Arc<ClientConfig>,
 }
@@ -57,7 +59,8 @@ pub struct Crowd {
 impl Crowd {
     pub fn new(shared: Rc<Shared>, Setting { profile, certificate }: &Setting) -> Result<Rc<Crowd>> {
         let (world, tls) = (World::new(profile, shared.assignment.seed), trusting(certificate)?);
-        Ok(Rc::new(Crowd { shared, is_active: Cell::new(false), world, seconds: profile.seconds, tls }))
+        let seconds = profile.seconds + if profile.has_phases { Phase::SECONDS } else { 0 };
+        Ok(Rc::new(Crowd { shared, is_active: Cell::new(false), world, seconds, tls }))
     }
 
     pub(super) async fn connect(&self, node: usize) -> Result<Connection> {
@@ -167,6 +170,9 @@ impl People {
         // The step is prime to the number of arrivals, so that their kinds are mixed.
         for turn in (shared.assignment.index..).step_by(7) {
             tokio::select! { _ = ticks.tick() => {}, _ = &mut ended => break }
+            if !shared.has(Phase::Reconnections) {
+                continue;
+            }
             let index = shared.random.borrow_mut().below(self.present.len());
             let (leaving, socket) = self.present.swap_remove(index).stop(false).await;
             shared.count(Count::Left);

@@ -14,9 +14,17 @@ pub mod totals;
 /// What every report of this mix says that it lacks.
 pub const LEFT_OUT: &[&str] = &[
     "The related rows are projects, whose columns never change.",
-    "All clients are in one zone. No machine or zone goes silent, and there is no rolling deployment.",
+    "All clients are in one zone.",
     "Nobody has been away for longer than the run.",
     "Counts and related rows are checked only at the first and the last checkpoint of each value that they show.",
     "The engine has `--max-subscriptions 4000000`, which is not its default.",
-    "Postgres's cores include those of the writes, so the engine's reads are not judged.",
+];
+
+/// The gates of this mix that the usual run does not judge, and the runs that do.
+pub const JUDGED_APART: &[&str] = &[
+    "A rolling deployment, a silent machine and a silent zone: `--faults lose-machine,lose-zone,rolling-deployment`.",
+    "The kill of a store, of NATS or of the ingester: `--faults all`.",
+    "Everybody connects to an empty cluster at the same moment: `--cold-start`.",
+    "Postgres's cores for the engine's reads: any run without the log producer.",
+    "Growth: compare `engine_cores_per_100000_clients` of a quarter of the fleet with that of all of it.",
 ];

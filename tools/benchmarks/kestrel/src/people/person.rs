@@ -21,6 +21,7 @@ use crate::client::records::{Cause, Count, Wait};
 use crate::client::timings::Receipt;
 use crate::client::websocket::{Messages, handshake, text_message};
 use crate::model::oracle::Owed;
+use crate::model::phases::Phase;
 use crate::model::profile::SECOND;
 use crate::model::subscribers::{Kind, Subscription};
 
@@ -204,7 +205,7 @@ impl Person {
     fn navigate(&mut self, now: i64) {
         let (crowd, since) = (&self.crowd, self.next_navigation);
         self.next_navigation += self.pause();
-        if !crowd.is_active.get() {
+        if !crowd.is_active.get() || !crowd.shared.has(Phase::Openings) {
             return;
         }
         let place = crowd.some_place(self.home);
@@ -228,7 +229,7 @@ impl Person {
                 Event::Heartbeat(millis) => self.patience = millis * 1_500,
                 Event::Rows(rows) => shared.progress.borrow_mut().add(Count::Rows, rows),
                 Event::Due(due) if self.behind.is_none() => {
-                    shared.progress.borrow_mut().lag.record(self.heard - due)
+                    shared.progress.borrow_mut().note_change(due, self.heard, at)
                 }
                 Event::Delivered(position) if self.is_owed_changes() => {
                     shared.count(Count::Deliveries);

@@ -10,6 +10,7 @@ use crate::model::filters::Details;
 use crate::model::profile::SECOND;
 use crate::model::state::{Change, Commit, Link};
 use crate::model::task::{COLUMNS, DETAILS, Task, UPDATED_AT, parse_number, parse_time};
+use crate::source::Deadline;
 use crate::{now, sleep_until};
 
 /// The name of the slot, and of its publication.
@@ -32,9 +33,9 @@ pub async fn read_recording(client: &Client) -> Result<Vec<Commit>> {
 }
 
 /// Reads what there is every half minute until a time, so that Postgres can recycle its WAL.
-pub async fn follow_recording(client: Client, until: i64) -> Result<Vec<Commit>> {
+pub async fn follow_recording(client: Client, until: Deadline) -> Result<Vec<Commit>> {
     let mut decoder = Decoder::default();
-    for at in (now()..until).step_by(30 * SECOND as usize) {
+    for at in (now()..).step_by(30 * SECOND as usize).take_while(|at| *at < until.at()) {
         sleep_until(at).await;
         read_more(&client, &mut decoder).await?;
     }

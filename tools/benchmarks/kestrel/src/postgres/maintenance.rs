@@ -13,6 +13,7 @@ use crate::model::maintenance::NEW_COLUMN;
 use crate::model::profile::SECOND;
 use crate::model::task::content;
 use crate::run::Load;
+use crate::source::Deadline;
 use crate::{now, sleep_until};
 
 const READER_ROLE: &str = "bare_reader";
@@ -40,7 +41,7 @@ pub async fn maintain(
     port: u16,
     load: Arc<Load>,
     start: i64,
-    until: i64,
+    until: &Deadline,
 ) -> Result<Option<Maintenance>> {
     if !load.profile.mix.maintenance {
         return Ok(None);
@@ -61,6 +62,6 @@ pub async fn maintain(
     let (updated_at, (title, status, priority)) =
         (UNIX_EPOCH + Duration::from_micros(began as u64), content(began));
     client.execute(&backfill, &[&updated_at, &title, &status, &priority]).await?;
-    sleep_until(until.min(now() + READS_ON_FOR)).await;
+    sleep_until(until.at().min(now() + READS_ON_FOR)).await;
     Ok(Some(Maintenance { began, read_times: reader.finish()? }))
 }

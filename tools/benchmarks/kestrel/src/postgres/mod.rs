@@ -22,11 +22,10 @@ use self::kept::Kept;
 use self::writer::Writer;
 use crate::model::maintenance::original_columns;
 use crate::model::task::{Cells, Digest};
-use crate::model::traffic::WARM_UP;
 use crate::model::world::World;
 use crate::people::query::Query;
 use crate::run::Load;
-use crate::source::{History, SourceRead};
+use crate::source::{Deadline, History, SourceRead};
 
 /// The roles of the engine's ingesters, whose statements are logged.
 pub const ENGINE_ROLES: [&str; 2] = ["engine0", "engine1"];
@@ -178,25 +177,26 @@ impl Database {
         &self,
         load: Arc<Load>,
         from: i64,
-        until: i64,
+        until: Deadline,
     ) -> impl Future<Output = Result<History>> + use<> {
         let (url, port, writers) = (self.server.url(), self.server.port(), self.writers.clone());
         let standby_url = self.other.as_ref().map(once_promoted);
         async move {
-            let maintaining = maintenance::maintain(&url, port, load.clone(), from + WARM_UP, until);
+            let maintaining =
+                maintenance::maintain(&url, port, load.clone(), from + load.profile.lead_in(), &until);
             // A promotion could undo what had been read.
             let is_followed = load.profile.retention.is_some() && standby_url.is_none();
             let following = async {
                 if !is_followed {
                     return Ok(Vec::new());
                 }
-                tokio::spawn(log::follow_recording(sv_testbed::connect(&url).await?, until)).await?
+                tokio::spawn(log::follow_recording(sv_testbed::connect(&url).await?, until.clone())).await?
             };
-            let writing = writer::write(writers, load, from, until);
+            let writing = writer::write(writers, load, from, until.clone());
             let mut sent = Vec::new();
             let watching = async {
-                match (watch_walsender(&url, until, &mut sent).await, &standby_url) {
-                    (Err(_), Some(url)) => watch_walsender(url, until, &mut sent).await,
+                match (watch_walsender(&url, &until, &mut sent).await, &standby_url) {
+                    (Err(_), Some(url)) => watch_walsender(url, &until, &mut sent).await,
                     (outcome, _) => outcome,
                 }
             };
@@ -259,15 +259,19 @@ impl Database {
         Ok(self.server.connect().await?.query_one(count, &[]).await?.get(0))
     }
 
-    /// The role and process id of every backend. Walsenders are reported apart from the rest.
+    /// The role and process id of every backend. The engine's are reported apart from the rest.
     pub fn processes(&self) -> Vec<(String, u32)> {
         let read = |path: String| std::fs::read_to_string(path).unwrap_or_default();
         let children = |postmaster: u32| read(format!("/proc/{postmaster}/task/{postmaster}/children"));
         let children = self.servers().filter_map(Postgres::pid).map(children).collect::<Vec<_>>().join(" ");
         let with_role = |pid: u32| {
             // The engine's walsender names its role, and a standby's does not.
-            let sends = read(format!("/proc/{pid}/cmdline")).contains("walsender engine");
-            (if sends { "walsender" } else { "postgres" }.to_owned(), pid)
+            let role = match read(format!("/proc/{pid}/cmdline")) {
+                title if title.contains("walsender engine") => "walsender",
+                title if ENGINE_ROLES.iter().any(|role| title.contains(role)) => crate::meter::READS,
+                _ => "postgres",
+            };
+            (role.to_owned(), pid)
         };
         children.split_whitespace().filter_map(|pid| pid.parse().ok()).map(with_role).collect()
     }
@@ -279,7 +283,7 @@ fn once_promoted(standby: &Postgres) -> String {
 }
 
 /// Samples how far the engine's own walsender has got, which costs far less than a second walsender would.
-async fn watch_walsender(url: &str, until: i64, sent: &mut Vec<(i64, u64)>) -> Result<()> {
+async fn watch_walsender(url: &str, until: &Deadline, sent: &mut Vec<(i64, u64)>) -> Result<()> {
     let client =
         sv_testbed::eventually("a primary", writer::PROMOTION_TIMEOUT, || sv_testbed::connect(url)).await?;
     let progress = client
@@ -288,7 +292,7 @@ async fn watch_walsender(url: &str, until: i64, sent: &mut Vec<(i64, u64)>) -> R
         WHERE pid IN (SELECT active_pid FROM pg_get_replication_slots() WHERE slot_type = 'logical' AND NOT temporary)",
         )
         .await?;
-    while crate::now() < until + crate::model::profile::SECOND {
+    while crate::now() < until.at() + crate::model::profile::SECOND {
         let position: Option<i64> = client.query_one(&progress, &[]).await?.get(0);
         let highest = sent.last().map_or(0, |(_, position)| *position);
         sent.extend(position.map(|position| (crate::now(), highest.max(position as u64))));

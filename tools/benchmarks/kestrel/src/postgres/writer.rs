@@ -18,6 +18,7 @@ use crate::model::task::{COLUMNS, content};
 use crate::model::traffic::{Traffic, Write};
 use crate::now;
 use crate::run::Load;
+use crate::source::Deadline;
 
 /// Consecutive writes share a connection, so that its backend wakes once for all of them.
 const RUN: usize = 4;
@@ -52,7 +53,12 @@ const WITH_DETAILS: [&str; 2] = [
 ];
 
 /// Returns how long after it was due each write was confirmed. The first writer is kept for large transactions.
-pub async fn write(writers: Vec<Arc<Writer>>, load: Arc<Load>, from: i64, until: i64) -> Result<Histogram> {
+pub async fn write(
+    writers: Vec<Arc<Writer>>,
+    load: Arc<Load>,
+    from: i64,
+    until: Deadline,
+) -> Result<Histogram> {
     let (lanes, tasks): (Vec<_>, Vec<_>) = (writers.into_iter())
         .map(|writer| {
             let (lane, writes) = mpsc::unbounded();
@@ -61,7 +67,7 @@ pub async fn write(writers: Vec<Arc<Writer>>, load: Arc<Load>, from: i64, until:
         .unzip();
     std::thread::spawn(move || {
         let traffic = Traffic::new(&load.profile, &load.world, &load.subscribers, from);
-        for (count, (due, write)) in traffic.take_while(|(due, _)| *due < until).enumerate() {
+        for (count, (due, write)) in traffic.take_while(|(due, _)| *due < until.at()).enumerate() {
             while due > now() {
                 std::thread::sleep(Duration::from_millis(1));
             }

@@ -16,24 +16,25 @@ pub type Achieved = (&'static str, f64, f64);
 
 pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
     let (profile, samples) = (&results.load.profile, results.measured());
-    let seconds = f64::from(profile.seconds);
-    let during = results.start..results.start + i64::from(profile.seconds) * SECOND;
+    // A run that was stopped has fewer than its profile.
+    let whole_seconds = samples.len() as u32 - 1;
+    let seconds = f64::from(whole_seconds);
+    let during = results.start..results.start + i64::from(whole_seconds) * SECOND;
     let commits = results.history.commits.iter().filter(|commit| during.contains(&commit.at));
     let links = commits.clone().filter(|commit| matches!(commit.changes[..], [Change::Set(..)])).count();
     let commits = commits.count();
     let connected = |sample: &Sample| sample.progress.current + sample.progress.get(Count::Stalled);
     let clients = samples[1..].iter().map(connected).sum::<u64>() as f64 / (samples.len() - 1) as f64;
     let end = &samples[samples.len() - 1].progress;
-    let arrived = end.get(Count::Arrived) + end.get(Count::Resumed);
-    let deliveries = results.timings.during(0..profile.seconds.into()).whole.count();
+    let in_phases = |count| results.phases.last().map_or(0, |sample| sample.progress.get(count));
+    let each_second = |count| (end.get(count) - in_phases(count)) as f64 / seconds;
+    let deliveries = results.timings.during(0..whole_seconds.into()).whole.count();
     let member_storms = storms.iter().filter(|storm| storm.kind == MEMBER);
     let moved = member_storms.map(|storm| storm.subscriptions).min().unwrap_or(0);
-    let storms_due =
-        (0..profile.seconds).filter_map(|second| Storm::due(second, profile, &results.load.world));
-    let rate =
-        (0..profile.seconds).map(|second| f64::from(profile.commits_in(second))).sum::<f64>() / seconds;
+    let storms_due = (0..whole_seconds).filter_map(|second| Storm::due(second, profile, &results.load.world));
+    let rate = (0..whole_seconds).map(|second| f64::from(profile.commits_in(second))).sum::<f64>() / seconds;
     let mut load = vec![
-        ("seconds", (samples.len() - 1) as f64, seconds),
+        ("seconds", seconds, profile.seconds.into()),
         ("rows", results.load.world.row_count() as f64, profile.rows as f64),
         ("subscriptions", results.subscriptions as f64, profile.subscriptions.into()),
         ("clients", clients, profile.clients.into()),
@@ -44,8 +45,12 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
             deliveries as f64 / seconds,
             profile.deliveries_per_second() * rate / f64::from(profile.commits_per_second),
         ),
-        ("departures_per_second", end.get(Count::Left) as f64 / seconds, profile.churn_per_second()),
-        ("arrivals_per_second", arrived as f64 / seconds, profile.churn_per_second()),
+        ("departures_per_second", each_second(Count::Left), profile.churn_per_second()),
+        (
+            "arrivals_per_second",
+            each_second(Count::Arrived) + each_second(Count::Resumed),
+            profile.churn_per_second(),
+        ),
         (
             "storms",
             storms.iter().filter(|storm| storm.second < seconds).count() as f64,
@@ -72,7 +77,7 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
         load.push(("channels", screens as f64, viewers as f64 / f64::from(screens::ONE_IN)));
     }
     if profile.mix.screens {
-        let (clients, rate) = (f64::from(profile.clients), |count| end.get(count) as f64 / seconds);
+        let (clients, rate) = (f64::from(profile.clients), each_second);
         load.retain(|(name, ..)| !["subscriptions", "stalled_clients"].contains(name));
         load.extend([
             ("queries", results.queries as f64, clients * QUERIES as f64),

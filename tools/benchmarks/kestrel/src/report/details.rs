@@ -2,16 +2,19 @@
 
 use serde_json::{Map, Value, json};
 
+use super::costs::Cost;
 use super::level::fifths;
+use super::spent::{self, SHARES, Spent};
 use super::storms::{StormReport, group_reads};
 use super::timed::{failovers, first_syncs, waits};
-use super::{Results, Sample, engine_total};
+use super::{Results, Sample, engine_cores, engine_total};
 use crate::client::records::{Cause, Count};
+use crate::client::stages::STAGES;
 use crate::client::timings::Times;
-use crate::meter::OUTSIDE_ENGINE;
+use crate::meter::{GENERATOR, OUTSIDE_ENGINE};
 use crate::model::profile::SECOND;
 use crate::model::subscribers::Kind;
-use crate::people::LEFT_OUT;
+use crate::people::{JUDGED_APART, LEFT_OUT};
 use crate::run::faults::{Fault, Injected};
 
 const MIB: f64 = (1 << 20) as f64;
@@ -20,7 +23,7 @@ fn round(value: f64) -> f64 {
     (value * 100.0).round() / 100.0
 }
 
-pub fn details(results: &Results, storms: &[StormReport]) -> Value {
+pub fn details(results: &Results, storms: &[StormReport], costs: &[Cost], threads: &[Spent]) -> Value {
     let (options, last, reads) = (&results.options, &results.last, &results.history.reads);
     let faults = results.injected.iter().filter(|_| !options.faults().is_empty());
     let flaws = results.verdict.flaws.iter().take(10).map(|(flaw, text)| format!("{flaw:?}: {text}"));
@@ -36,7 +39,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
     let first_rows = |kind: Kind| timed(&format!("{kind:?}"), &waits(results, |wait| wait.kind == kind));
     json!({
         "setting": {
-            "source": if results.source_connections.is_some() { "postgres" } else { "log producer" },
+            "source": if options.has_postgres() { "postgres" } else { "log producer" },
             "mix": results.load.profile.mix,
             "folder": std::env::temp_dir(),
             "tls": options.postgres.tls,
@@ -49,7 +52,8 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
             "clients_beside_nodes": options.hosts.clients_beside_nodes,
             "clock_error_ms": results.clock_error as f64 / 1e3,
             "clock_drift_ms": results.clock_drift as f64 / 1e3,
-            "seconds_to_sync_all": round(results.gathered_seconds),
+            "seconds_to_sync_half_and_90%": results.gathering.shares_current.map(|it| it.map(round)),
+            "seconds_to_sync_all": round(results.gathering.seconds),
             "overload": results.load.profile.overload,
             "cores": { "all": results.cores.all.len(), "engine": results.cores.engine.len(), "clients": results.cores.clients.len() },
             "proxy": results.samples.iter().any(|sample| sample.usage.contains_key("proxy")),
@@ -84,6 +88,7 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
         ],
         "kinds": timings.kinds.0.iter().map(kind).collect::<Vec<_>>(),
         "first_rows": has_screens.then(|| [Kind::List, Kind::Related, Kind::Count, Kind::Plain].map(first_rows)),
+        "judged_by_other_runs": has_screens.then_some(JUDGED_APART),
         "left_out": has_screens.then_some(LEFT_OUT),
         "counted_with_their_whole_wait": {
             "deliveries_never_made": results.verdict.never_delivered.len(),
@@ -97,6 +102,13 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
         },
         "disk": disk(results),
         "roles": roles(results),
+        "engine_cores_per_100000_clients": [cores_per_client(results).map(|cores| cores * 1e5)],
+        "cpu_us_for_each": costs.iter().map(cost).collect::<Vec<_>>(),
+        "threads": spent::kinds(threads, costs),
+        "time_of_working_threads_%": spent::roles(threads).iter().map(shares).collect::<Vec<_>>(),
+        "hosts": spent::hosts(results.measured()).collect::<Vec<_>>(),
+        "stages_ms": stages(results).into_iter().map(stage_row).collect::<Vec<_>>(),
+        "lost_workers": results.lost_workers,
         "fifths": fifths(results),
         "storms": storms,
         "backfill": results.backfill().map(|it| it.details(results.start, &results.timings)),
@@ -105,6 +117,44 @@ pub fn details(results: &Results, storms: &[StormReport]) -> Value {
         "complaints": last.complaints,
         "flaws": flaws.collect::<Vec<_>>(),
     })
+}
+
+fn cores_per_client(results: &Results) -> Option<f64> {
+    let [first, .., last] = results.measured() else { return None };
+    Some(engine_cores(first, last)? / f64::from(results.load.profile.clients))
+}
+
+fn cost(cost: &Cost) -> Value {
+    let mut row = json!({ "unit": cost.unit, "a_second": cost.per_second, "all_of_engine": cost.engine, "generator": cost.generator });
+    cost.roles.iter().for_each(|(role, micros)| row[format!("in_{role}")] = json!(micros));
+    row
+}
+
+fn shares(role: &spent::Role) -> Value {
+    let mut row = json!({ "role": role.name, "threads": role.threads, "busiest_ran": role.busiest });
+    SHARES.iter().zip(role.shares).for_each(|(name, share)| row[name] = json!(share));
+    row
+}
+
+/// The mean time in each stage of the middle tenth of the deliveries, and of the slowest 1%.
+pub fn stages(results: &Results) -> Vec<(&'static str, [f64; STAGES.len()])> {
+    let ([ordinary, broadcasts], typical, slowest) = (&results.timings.stages, 0.45..0.55, 0.99..1.0);
+    let rows = [
+        ("typical change", ordinary.between(typical.clone())),
+        ("slowest 1%", ordinary.between(slowest.clone())),
+        ("typical broadcast", broadcasts.between(typical)),
+        ("its slowest 1%", broadcasts.between(slowest)),
+    ];
+    rows.into_iter().filter_map(|(name, means)| Some((name, means?))).collect()
+}
+
+fn stage_row((name, means): (&str, [f64; STAGES.len()])) -> Value {
+    let mut row = json!({ "name": name, "whole": means.iter().sum::<f64>() });
+    (1..)
+        .zip(STAGES)
+        .zip(means)
+        .for_each(|((number, stage), ms)| row[format!("{number}_{stage}")] = json!(ms));
+    row
 }
 
 /// The run second by second, in which to look up faults that it did not make itself.
@@ -137,6 +187,7 @@ pub fn seconds(results: &Results) -> Vec<Value> {
 /// Some times, and the load generator's own delay in them.
 fn timed(name: &str, times: &Times) -> Value {
     let mut row = named(name, times.whole.summary());
+    row["p90_ms"] = json!(times.whole.quantile(0.9));
     for (field, quantile) in [("own_p50_ms", 0.5), ("own_p99_ms", 0.99), ("own_max_ms", 1.0)] {
         row[field] = json!(times.own.quantile(quantile));
     }
@@ -160,7 +211,7 @@ fn roles(results: &Results) -> Vec<Value> {
             "is_engine": is_engine,
             "user_cores": round((usage.user_seconds - before.user_seconds) / seconds),
             "system_cores": round((usage.system_seconds - before.system_seconds) / seconds),
-            "memory_mib": is_engine.then(|| (usage.resident_bytes as f64 / MIB).round()),
+            "memory_mib": (is_engine || role == GENERATOR).then(|| (usage.resident_bytes as f64 / MIB).round()),
             "disk_mib": is_engine.then(|| (usage.disk_bytes as f64 / MIB).round()),
         })
     };

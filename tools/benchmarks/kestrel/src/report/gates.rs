@@ -7,6 +7,7 @@ use super::storms::{StormReport, group_reads};
 use super::timed::{Target, Timed};
 use super::{Results, engine_bytes, engine_cores};
 use crate::client::records::Count;
+use crate::meter::READS;
 use crate::model::oracle::Flaw;
 
 const GIB: f64 = (1u64 << 30) as f64;
@@ -51,12 +52,14 @@ pub fn gates(results: &Results, storms: &[StormReport], load: &[Achieved], targe
         ]);
     }
     gates.extend(profile.retention.map(|_| ("level", level(fifths(results)))));
-    gates.extend([("load", offered(results, load)), (GENERATOR, timed.own_delays())]);
+    let mut generator = timed.own_delays();
+    generator.push(none("workers lost", results.lost_workers.len() as u64));
+    gates.extend([("load", offered(results, load)), (GENERATOR, generator)]);
     gates.into_iter().map(|(name, checks)| Gate::new(name, checks)).collect()
 }
 
 fn screens(results: &Results, storms: &[StormReport], timed: &mut Timed) -> Vec<(&'static str, Vec<Check>)> {
-    vec![
+    let mut gates = vec![
         ("latency", timed.latency()),
         ("broadcast", timed.broadcast()),
         ("storm", timed.storm(storms)),
@@ -66,10 +69,15 @@ fn screens(results: &Results, storms: &[StormReport], timed: &mut Timed) -> Vec<
         ("failover", timed.failover()),
         ("edge_failover", timed.edge_failover()),
         ("patience", timed.patience()),
-        ("gathering", vec![at_most("until everybody is current, s", Some(results.gathered_seconds), 300.0)]),
+        ("gathering", vec![at_most("until everybody is current, s", Some(results.gathering.seconds), 300.0)]),
         ("memory", vec![peak_memory(results)]),
         ("cores", cores(results, Target::Raised)),
-    ]
+    ];
+    if let ([first, .., last], true) = (results.measured(), results.options.has_postgres()) {
+        let cores = last.usage.contains_key(READS).then(|| last.cores_since(first, READS));
+        gates.push(("source", vec![at_most("Postgres's cores for the engine's reads", cores, 4.0)]));
+    }
+    gates
 }
 
 /// A figure from the serve role's own benchmark.

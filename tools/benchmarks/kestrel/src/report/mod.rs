@@ -3,12 +3,14 @@
 mod achieved;
 mod backfill;
 mod check;
+mod costs;
 mod details;
 mod gates;
 mod late;
 mod level;
 mod outside_faults;
 mod plot;
+mod spent;
 mod storms;
 mod summary;
 mod timed;
@@ -26,7 +28,7 @@ pub use self::timed::failover_limit;
 use crate::client::real::RealOutcome;
 use crate::client::records::{Progress, Wait};
 use crate::client::timings::{Failovers, Timings};
-use crate::meter::{OUTSIDE_ENGINE, Reading, Usage};
+use crate::meter::{self, Host, OUTSIDE_ENGINE, Reading, Usage};
 use crate::model::oracle;
 use crate::model::profile::SECOND;
 use crate::run::Load;
@@ -41,13 +43,36 @@ pub type Counters = std::collections::BTreeMap<String, f64>;
 /// What was measured at the start of one second of the run.
 pub struct Sample {
     pub at: i64,
+    /// The coordinator's, and then each meter's.
+    pub hosts: Vec<Host>,
+    /// The sum of those.
     pub usage: Reading,
     pub progress: Progress,
 }
 
+/// How the clients connected, before the run.
+#[derive(Default)]
+pub struct Gathering {
+    /// Until all were current.
+    pub seconds: f64,
+    /// The seconds until half were, and nine in ten.
+    pub shares_current: [Option<f64>; 2],
+    /// At its start and at its end.
+    pub samples: Vec<Sample>,
+}
+
 impl Sample {
+    pub fn new(at: i64, hosts: Vec<Host>, progress: Progress) -> Sample {
+        let mut usage = Reading::new();
+        hosts
+            .iter()
+            .flat_map(|host| &host.roles)
+            .for_each(|(role, more)| meter::add(&mut usage, role, *more));
+        Sample { at, hosts, usage, progress }
+    }
+
     fn cores_since(&self, earlier: &Sample, role: &str) -> f64 {
-        let seconds = |it: &Sample| it.usage.get(role).map_or(0.0, |it| it.user_seconds + it.system_seconds);
+        let seconds = |it: &Sample| it.usage.get(role).map_or(0.0, Usage::seconds);
         (seconds(self) - seconds(earlier)) * 1e6 / (self.at - earlier.at) as f64
     }
 }
@@ -58,6 +83,8 @@ pub struct Results {
     pub load: Arc<Load>,
     /// When the measured run began.
     pub start: i64,
+    /// A sample for each second of the phases, if there were any, and one at their end.
+    pub phases: Vec<Sample>,
     pub samples: Vec<Sample>,
     pub injected: Vec<Injected>,
     pub failovers: Failovers,
@@ -76,7 +103,8 @@ pub struct Results {
     pub counters: Counters,
     pub source_connections: Option<i64>,
     pub idle_connection_bytes: Option<f64>,
-    pub gathered_seconds: f64,
+    pub gathering: Gathering,
+    pub lost_workers: Vec<String>,
     pub clock_error: i64,
     /// The most by which a worker's clock drifted during the run. Latencies have been corrected for it.
     pub clock_drift: i64,
@@ -101,7 +129,7 @@ pub fn engine_bytes(sample: &Sample) -> Option<f64> {
 }
 
 pub fn engine_cores(first: &Sample, last: &Sample) -> Option<f64> {
-    let seconds = |sample| engine_total(sample, |usage| usage.user_seconds + usage.system_seconds);
+    let seconds = |sample| engine_total(sample, Usage::seconds);
     Some((seconds(last)? - seconds(first)?) * 1e6 / (last.at - first.at) as f64)
 }
 
@@ -137,7 +165,8 @@ impl Results {
         let storms = storms::storms(self);
         let load = achieved::achieved(self, &storms);
         let [gates, first] = [Target::Raised, Target::First].map(|it| gates::gates(self, &storms, &load, it));
-        let details = details::details(self, &storms);
+        let (costs, threads) = (costs::costs(self), spent::Spent::during(self.measured()));
+        let details = details::details(self, &storms, &costs, &threads);
         details::print(&details);
         println!("\n{:<34}{:>14}{:>14}", "load", "achieved", "asked");
         for (name, achieved, asked) in &load {
@@ -148,28 +177,30 @@ impl Results {
         }
         check::print("first gates", &first);
         check::print("raised gates", &gates);
-        summary::print(self, &gates, &first);
+        print!("\n{}", summary::summary(self, [&gates, &first], &costs, &threads));
 
         if let Some(path) = &self.options.json {
             let column = |pick: fn(&achieved::Achieved) -> f64| -> serde_json::Map<_, _> {
                 load.iter().map(|row| (row.0.to_owned(), json!(pick(row)))).collect()
             };
             let json = json!({
-                           "profile": self.options.profile,
-                           "mix": self.load.profile.mix,
-                           "seed": self.load.world.seed,
-                           "experiment": self.options.is_experiment(),
-                           "achieved": column(|row| row.1),
-                           "asked": column(|row| row.2),
-                           "verdict": Verdict::of(&gates),
-            "gates": gates,
-            "first_verdict": Verdict::of(&first),
-            "first_gates": first,
-                           "details": details,
-                           "counters": self.counters,
-                           "start": self.start,
-                           "seconds": details::seconds(self),
-                       });
+                "profile": self.options.profile,
+                "mix": self.load.profile.mix,
+                "seed": self.load.world.seed,
+                "experiment": self.options.is_experiment(),
+                "achieved": column(|row| row.1),
+                "asked": column(|row| row.2),
+                "verdict": Verdict::of(&gates),
+                "gates": gates,
+                "first_verdict": Verdict::of(&first),
+                "first_gates": first,
+                "details": details,
+                "costs": costs,
+                "threads": threads,
+                "counters": self.counters,
+                "start": self.start,
+                "seconds": details::seconds(self),
+            });
             std::fs::write(path, format!("{json:#}\n"))?;
         }
         let beside_json = self.options.json.as_ref().map(|path| path.with_extension("svg"));

@@ -1,8 +1,11 @@
 //! The run itself, second by second.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinHandle;
 
 use super::Stage;
@@ -11,15 +14,16 @@ use super::faults::{Fault, Injected};
 use super::health_checks::HealthChecks;
 use crate::client::real::{RealClients, RealOutcome};
 use crate::client::records::{Count, Progress, Request};
-use crate::control::{Peer, ask_all};
-use crate::meter::{self, Reading, RemoteMeter};
+use crate::control::Peer;
+use crate::histogram::Histogram;
+use crate::meter::{GENERATOR, RemoteMeter};
 use crate::model::overload::Overload;
+use crate::model::phases::Phase;
 use crate::model::profile::SECOND;
 use crate::model::subscribers::Subscription;
-use crate::model::traffic::WARM_UP;
 use crate::postgres::Database;
 use crate::report::{Counters, Sample, engine_bytes, engine_cores};
-use crate::source::{History, ProducerRequest};
+use crate::source::{Deadline, History, ProducerRequest};
 use crate::{now, sleep_until};
 
 /// How long the load goes on after the measured run, for each node that is killed then.
@@ -31,6 +35,8 @@ const LONGEST_DRAIN: i64 = 60 * SECOND;
 
 pub struct Conducted {
     pub start: i64,
+    /// One for each second of the phases, and one at their end.
+    pub phases: Vec<Sample>,
     pub samples: Vec<Sample>,
     pub injected: Vec<Injected>,
     /// See [`Failovers::silences`](crate::client::timings::Failovers::silences).
@@ -42,24 +48,42 @@ pub struct Conducted {
     pub real: RealOutcome,
 }
 
-type Writing = JoinHandle<Result<(History, Option<Peer>)>>;
+/// The source, while it commits the load's writes.
+struct Writing {
+    task: JoinHandle<Result<(History, Option<Peer>)>>,
+    until: Deadline,
+    /// The most milliseconds by which the log producer has been late with a write, since this was last reset.
+    lateness: Arc<AtomicU64>,
+}
+
+/// Ends when the process is first told to stop. The second time, the process ends.
+fn stop_signal() -> Result<JoinHandle<()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(tokio::spawn(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+        eprintln!("stopping, to report on the run so far: a second signal ends it at once");
+        tokio::spawn(async move {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+            std::process::exit(1)
+        });
+    }))
+}
 
 impl Stage {
-    pub(super) async fn tell_workers(&mut self, request: &Request) -> Result<Progress> {
+    pub(super) async fn tell_workers(&mut self, request: &Request) -> Progress {
         self.deployment.note_deaths();
-        let log = || std::fs::read_to_string(self.scratch.join("log")).unwrap_or_default();
-        Ok(Progress::merged(&ask_all(&mut self.workers, request).await.with_context(log)?))
+        self.workers.tell(request).await
     }
 
-    pub(super) async fn read_meters(&mut self) -> Result<Reading> {
-        let mut processes = self.deployment.processes();
+    /// Makes a request of the workers, and reads the meters.
+    pub(super) async fn sample(&mut self, request: &Request) -> Sample {
+        let (progress, mut processes) = (self.tell_workers(request).await, self.deployment.processes());
         processes.extend(self.database.iter().flat_map(|database| database.processes()));
         processes.extend(self.children.iter().map(|(role, child)| (role.to_string(), child.pid())));
         processes.push(("writers".into(), std::process::id()));
-        let mut reading = self.meter.read(&processes, &self.deployment.folders());
+        let (at, here) = (now(), self.meter.read(&processes, &self.deployment.folders()));
         let remote = futures::future::join_all(self.meters.iter_mut().map(RemoteMeter::read)).await;
-        remote.into_iter().flatten().for_each(|(role, usage)| meter::add(&mut reading, role, *usage));
-        Ok(reading)
+        Sample::new(at, [here].into_iter().chain(remote.into_iter().cloned()).collect(), progress)
     }
 
     /// Picks `count` subscriptions, taking each kind in turn.
@@ -71,19 +95,43 @@ impl Stage {
     }
 
     fn start_writing(&mut self, from: i64, until: i64) -> Result<Writing> {
+        let (until, lateness) = (Deadline::new(until), Arc::<AtomicU64>::default());
         if let Some(database) = &self.database {
-            let writing = database.write(self.load.clone(), from, until);
-            return Ok(tokio::spawn(async { Ok((writing.await?, None)) }));
+            let writing = database.write(self.load.clone(), from, until.clone());
+            return Ok(Writing { task: tokio::spawn(async { Ok((writing.await?, None)) }), until, lateness });
         }
         let mut producer = self.producer.take().context("no source")?;
-        Ok(tokio::spawn(async move {
-            producer.send(&ProducerRequest::Write { from, until }).await?;
+        let (planned, deadline, latest) = (until.at(), until.clone(), lateness.clone());
+        let task = tokio::spawn(async move {
+            producer.send(&ProducerRequest::Write { from, until: planned }).await?;
             let mut history = History::default();
-            while let Some(part) = producer.receive().await? {
+            while let Some(part) = producer.receive::<Option<History>>().await? {
+                latest.fetch_max(part.lateness.quantile(1.0).unwrap_or(0.0) as u64, Relaxed);
                 history.append(part);
+                if deadline.at() < planned {
+                    producer.send(&ProducerRequest::Stop).await?;
+                }
             }
             Ok((history, Some(producer)))
-        }))
+        });
+        Ok(Writing { task, until, lateness })
+    }
+
+    /// Takes the clients through the phases, which begin with the first write.
+    async fn conduct_phases(&mut self, from: i64, stop: &JoinHandle<()>) -> Result<Vec<Sample>> {
+        let (profile, mut samples) = (self.load.profile.clone(), Vec::new());
+        if !profile.has_phases {
+            return Ok(samples);
+        }
+        self.tell_workers(&Request::Phase(Some(Phase::Idle))).await;
+        self.tell_workers(&Request::Begin).await;
+        for second in 0..=profile.phases().len() as u32 * Phase::SECONDS {
+            sleep_until(from + i64::from(second) * SECOND).await;
+            ensure!(!stop.is_finished(), "stopped before the measured run");
+            let phase = profile.phase_at(second).unwrap_or(Phase::Idle);
+            samples.push(self.sample(&Request::Phase(Some(phase))).await);
+        }
+        Ok(samples)
     }
 
     /// Gives each part its cores for a second of the run. The log producer stands for Postgres, and must keep its
@@ -94,7 +142,7 @@ impl Stage {
             let postgres = self.database.iter().flat_map(Database::processes).map(|(_, pid)| pid);
             confine(postgres.chain([std::process::id()]), &cores.source)?;
             for (role, child) in &self.children {
-                confine([child.pid()], if *role == "clients" { &cores.clients } else { &cores.source })?;
+                confine([child.pid()], if *role == GENERATOR { &cores.clients } else { &cores.source })?;
             }
         }
         let is_starved = self.load.profile.overload == Some(Overload::Cores)
@@ -132,34 +180,40 @@ impl Stage {
         let (faults, seconds) = self.plan_faults();
         // If a meter is late at second 0, its last reading is used. Without this one, that would charge the
         // first syncs' CPU to the run.
-        self.read_meters().await?;
+        self.sample(&Request::Progress).await;
         self.divide_cores(0)?;
-        let start = now() + WARM_UP + SECOND / 2;
+        let (from, stop) = (now() + SECOND / 2, stop_signal()?);
+        let start = from + self.load.profile.lead_in();
         let end = start / SECOND + 1 + i64::from(self.load.profile.seconds);
         self.say(format!("the measured run is over by {end}, in seconds since 1970"));
         let mut checks = self.await_outside_faults(start, &faults)?;
-        let writing = self.start_writing(start - WARM_UP, start + i64::from(seconds) * SECOND)?;
+        let writing = self.start_writing(from, start + i64::from(seconds) * SECOND)?;
+        let phases = self.conduct_phases(from, &stop).await?;
+        let begin = if phases.is_empty() { Request::Begin } else { Request::Phase(None) };
         let (mut samples, mut injected) = (Vec::new(), Vec::<Injected>::new());
         let (mut counted, mut source_connections) = (Vec::new(), None);
         for second in 0..=seconds {
             sleep_until(start + i64::from(second) * SECOND).await;
-            let progress =
-                self.tell_workers(if second == 0 { &Request::Begin } else { &Request::Progress }).await?;
-            samples.push(Sample { at: now(), usage: self.read_meters().await?, progress });
+            samples.push(self.sample(if second == 0 { &begin } else { &Request::Progress }).await);
             self.divide_cores(second)?;
-            self.show(second, &samples);
+            self.show(second, &samples, &writing);
             if let Some(silent) = checks.take_change() {
                 self.say(format!("{} nodes are silent", silent.len()));
-                self.tell_workers(&Request::Silent(silent)).await?;
+                self.tell_workers(&Request::Silent(silent)).await;
             }
             if let Some(current) = injected.last_mut() {
                 current.nodes_failed = checks.failed_since(current.at);
             }
-            if second == self.load.profile.seconds {
+            let is_stopped = second > 0 && stop.is_finished();
+            if second == self.load.profile.seconds || is_stopped && counted.is_empty() {
                 counted = self.deployment.counters().await;
                 if let Some(database) = &self.database {
                     source_connections = database.engine_connections().await.ok();
                 }
+            }
+            if is_stopped {
+                writing.until.bring_forward(now());
+                break;
             }
             if let Some((_, fault)) = faults.iter().find(|(at, _)| *at == second) {
                 self.say(format!("{fault:?}"));
@@ -171,12 +225,15 @@ impl Stage {
                 injected[index].heal(&mut self.deployment).await?;
             }
             // The writers can have ended this early only by failing.
-            if second + 1 < seconds && writing.is_finished() && now() < start + i64::from(seconds) * SECOND {
+            if second + 1 < seconds
+                && writing.task.is_finished()
+                && now() < start + i64::from(seconds) * SECOND
+            {
                 break;
             }
         }
-        self.tell_workers(&Request::End).await?;
-        let (history, producer) = writing.await??;
+        self.tell_workers(&Request::End).await;
+        let (history, producer) = writing.task.await??;
         self.producer = producer;
         let lately = samples.iter().rev().take(10).filter_map(|sample| sample.progress.lag.quantile(1.0));
         let last = self.drain(QUIET + (lately.fold(0.0, f64::max) * 1e3) as i64).await?;
@@ -202,6 +259,7 @@ impl Stage {
         let silences = checks.silences.into_iter().filter(|(_, time)| !is_planned(time.start)).collect();
         Ok(Conducted {
             start,
+            phases,
             samples,
             injected,
             silences,
@@ -230,7 +288,7 @@ impl Stage {
         let mut changed = (0, began);
         loop {
             sleep_until(now() + SECOND / 10).await;
-            let progress = self.tell_workers(&Request::Progress).await?;
+            let progress = self.tell_workers(&Request::Progress).await;
             if progress.behind + progress.opening() > 0 || progress.get(Count::Rows) != changed.0 {
                 changed = (progress.get(Count::Rows), now());
             }
@@ -240,17 +298,29 @@ impl Stage {
         }
     }
 
-    fn show(&self, second: u32, samples: &[Sample]) {
+    fn show(&self, second: u32, samples: &[Sample], writing: &Writing) {
         let window = &samples[samples.len().saturating_sub(6)..];
         let ([first, .., last], 0) = (window, second % 5) else { return };
         let deliveries = last.progress.get(Count::Deliveries) - first.progress.get(Count::Deliveries);
-        let lag = crate::histogram::Histogram::merged(window[1..].iter().map(|sample| &sample.progress.lag));
+        let p99 = |times: fn(&Progress) -> &Histogram| {
+            Histogram::merged(window[1..].iter().map(|it| times(&it.progress)))
+                .quantile(0.99)
+                .unwrap_or(f64::NAN)
+        };
+        let lateness = writing.lateness.swap(0, Relaxed);
+        let producer = if self.database.is_none() {
+            format!(" (the producer was up to {lateness} ms late)")
+        } else {
+            String::new()
+        };
         self.say(format!(
-            "second {second}: {} current, {} behind, {:.0} deliveries/s, p99 {:.0} ms after due, {:.1} cores, {:.2} GiB",
+            "second {second}: {} current, {} behind, {:.0} deliveries/s, p99 {:.0} ms from due to socket{producer} \
+             and {:.0} ms in the generator, {:.1} cores, {:.2} GiB",
             last.progress.current,
             last.progress.behind,
             deliveries as f64 * 1e6 / (last.at - first.at) as f64,
-            lag.quantile(0.99).unwrap_or(f64::NAN),
+            p99(|it| &it.lag),
+            p99(|it| &it.own),
             engine_cores(first, last).unwrap_or(f64::NAN),
             engine_bytes(last).unwrap_or(f64::NAN) / f64::from(1 << 30),
         ));

@@ -1,24 +1,23 @@
 //! After the run, reads the source's log, and uses it to time and to check what the clients recorded.
 
 use anyhow::Result;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Stage;
 use super::conduct::Conducted;
 use super::faults::{Fault, Injected};
+use super::log::Log;
+use super::workers::Workers;
 use crate::client::records::{Outcome, Request};
-use crate::client::timings::{Class, Committed, Failovers, Receipt, Timetable, Timings};
-use crate::control::{Drift, Peer, ask_all};
+use crate::client::timings::{Failovers, Receipt, Timings};
+use crate::control::{Drift, Peer};
 use crate::model::oracle::{Claim, Owed, judge};
 use crate::model::screens;
-use crate::model::state::{Change, Commit, Link};
-use crate::model::traffic::Storm;
 use crate::people::oracle::{self as people, Account};
 use crate::people::query::Query;
-use crate::report::{Backfill, Late, Results, failover_limit};
-use crate::source::{History, ProducerRequest};
+use crate::report::{Late, Results, failover_limit};
+use crate::source::ProducerRequest;
 
 /// How many subscriptions Postgres is asked about at the end, which checks the oracle itself.
 const ASKED_OF_POSTGRES: usize = 100;
@@ -46,6 +45,7 @@ impl Stage {
     pub(super) async fn gather_results(mut self, conducted: Conducted) -> Result<Results> {
         let Conducted {
             start,
+            phases,
             samples,
             injected,
             silences,
@@ -56,12 +56,7 @@ impl Stage {
             real,
         } = conducted;
         let (edges, failovers) = (self.deployment.edge.len(), self.failovers(&injected, silences).await);
-        let mut outcomes: Vec<Outcome> = ask_all(&mut self.workers, &Request::Finish).await?;
-        let mut drifts = Vec::new();
-        for worker in &mut self.workers {
-            worker.send(&Request::Clock).await?;
-            drifts.push(worker.measure_drift().await?);
-        }
+        let (mut outcomes, drifts) = self.workers.finish().await;
         let (serve_nodes, store_nodes) = (
             if edges > 0 { self.deployment.serve.len() } else { self.deployment.nodes.len() },
             self.deployment.store.len(),
@@ -92,11 +87,16 @@ impl Stage {
                 }
             }
         }
-        let clock_error = self.workers.iter().chain(&self.producer).map(|peer| peer.clock_error).max();
+        let peers = self.workers.all.iter().flat_map(|worker| &worker.peer).chain(&self.producer);
+        let clock_error = peers.map(|peer| peer.clock_error).max();
         // The producer ends with its connection, which leaves its memory to the oracle.
         if let Some(mut producer) = self.producer.take() {
             history.reads = Some(producer.ask(&ProducerRequest::Reads).await?);
         }
+
+        let mut log = Log::new(&self.load, &history, start, failovers.clone(), (&outcomes, &drifts));
+        let (mut timings, late) = time_deliveries(&mut self.workers, &log, &outcomes, &drifts).await;
+        self.say("the workers are no longer needed".into());
 
         let mut claims: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.claims.clone()).collect();
         let connected = claims.iter().filter(|claim| claim.complete).map(|claim| claim.subscription);
@@ -117,8 +117,8 @@ impl Stage {
         verdict.flaws.extend(screens::judge(&self.load.world, &history.commits, &companions));
         let in_vain =
             Vec::from_iter(verdict.never_delivered.iter().map(|it| Receipt::in_vain(it.0, &owed[it.1])));
-        let (timings, late) =
-            self.time_deliveries((&outcomes, &drifts), &in_vain, &history, start, &failovers).await?;
+        timings.merge(&log.time_in_vain(&in_vain));
+        self.say("checked".into());
         Ok(Results {
             clock_error: clock_error.unwrap_or(0),
             clock_drift: drifts.iter().map(|drift| drift.micros.abs()).max().unwrap_or(0),
@@ -129,8 +129,10 @@ impl Stage {
             cores: self.cores,
             load: self.load,
             idle_connection_bytes: None,
-            gathered_seconds: 0.0,
+            gathering: Default::default(),
+            lost_workers: self.workers.lost,
             start,
+            phases,
             samples,
             injected,
             failovers,
@@ -151,74 +153,27 @@ impl Stage {
             store_nodes,
         })
     }
-
-    async fn time_deliveries(
-        &mut self,
-        (outcomes, drifts): (&[Outcome], &[Drift]),
-        in_vain: &[Receipt],
-        history: &History,
-        start: i64,
-        failovers: &Failovers,
-    ) -> Result<(Timings, Late)> {
-        let backfill = Backfill::of(&self.load.world, history);
-        let mut reach = HashMap::<u64, u64>::default();
-        let received = outcomes.iter().flat_map(|outcome| outcome.positions.iter().copied());
-        for (position, clients) in received.chain(in_vain.iter().map(|receipt| (receipt.position, 1))) {
-            *reach.entry(position).or_default() += u64::from(clients);
-        }
-        let broadcast_reach = self.load.profile.broadcast_reach();
-        let entry = |commit: &Commit| {
-            let is_broadcast = *reach.get(&commit.position)? > broadcast_reach;
-            Some((commit.position, committed(history, backfill.as_ref(), commit, is_broadcast)))
-        };
-        let log: Vec<_> = history.commits.iter().filter_map(entry).collect();
-        let ask = async |((worker, outcome), &drift): ((&mut Peer, &Outcome), &Drift)| {
-            // The log and the positions are both sorted, so they are merged. A binary search for each of a
-            // hundred million positions took a minute.
-            let mut log = log.iter().peekable();
-            let find = |(wanted, _): &(u64, u32)| {
-                while log.next_if(|(position, _)| position < wanted).is_some() {}
-                log.next_if(|(position, _)| position == wanted).copied()
-            };
-            let commits = outcome.positions.iter().filter_map(find).collect();
-            let request = Request::Time(Timetable { start, drift, commits, failovers: failovers.clone() });
-            anyhow::Ok((worker.host, worker.ask::<Timings>(&request).await?))
-        };
-        let mut answers =
-            stream::iter(self.workers.iter_mut().zip(outcomes).zip(drifts)).map(ask).buffer_unordered(16);
-        let (mut timings, mut late) = (Timings::default(), Late::default());
-        while let Some((host, part)) = answers.try_next().await? {
-            for ((second, node), deliveries) in &part.late {
-                late.add(*second, usize::from(*node), host, deliveries);
-            }
-            timings.merge(&part);
-        }
-        drop(answers);
-        let timetable =
-            Timetable { start, drift: Drift::default(), commits: log, failovers: failovers.clone() };
-        timings.merge(&Timings::new(in_vain, &timetable));
-        Ok((timings, late))
-    }
 }
 
-fn committed(
-    history: &History,
-    backfill: Option<&Backfill>,
-    commit: &Commit,
-    is_broadcast: bool,
-) -> Committed {
-    // The commit was sent between two samples of the walsender. The earlier is used, so that any doubt is
-    // charged to the engine.
-    let first_after = history.sent.partition_point(|(_, sent)| *sent <= commit.position);
-    let sent_at =
-        history.sent.get(first_after).map(|_| history.sent[first_after.saturating_sub(1)].0.max(commit.at));
-    let bare_read_at = backfill.and_then(|backfill| backfill.read_at(commit));
-    let class = match Storm::of(commit) {
-        Some(_) => Class::Storm,
-        None if is_broadcast => Class::Broadcast,
-        None => Class::Ordinary,
+async fn time_deliveries(
+    workers: &mut Workers,
+    log: &Log<'_>,
+    outcomes: &[Outcome],
+    drifts: &[Drift],
+) -> (Timings, Late) {
+    // A timetable has tens of megabytes in the fleet.
+    let (permits, all) = (tokio::sync::Semaphore::new(16), std::cell::RefCell::<(Timings, Late)>::default());
+    let ask = async |index: usize, worker: &mut Peer| {
+        let _permit = permits.acquire().await;
+        let timetable = log.timetable(outcomes[index].positions.iter().map(|it| it.0), drifts[index]);
+        let part: Timings = worker.ask(&Request::Time(timetable)).await?;
+        let (timings, late) = &mut *all.borrow_mut();
+        for ((second, node), deliveries) in &part.late {
+            late.add(*second, usize::from(*node), worker.host, deliveries);
+        }
+        timings.merge(&part);
+        Ok(())
     };
-    let revokes =
-        matches!(commit.changes[..], [Change::Set(Link::Member { .. } | Link::Shared { .. }, false), ..]);
-    Committed { at: commit.at, sent_at, bare_read_at, class, revokes }
+    workers.each(ask).await;
+    all.into_inner()
 }

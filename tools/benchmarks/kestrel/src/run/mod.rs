@@ -6,7 +6,9 @@ mod deployment;
 pub mod faults;
 mod gather;
 mod health_checks;
+mod log;
 pub mod options;
+mod workers;
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
@@ -23,7 +25,8 @@ use self::cores::Cores;
 use self::deployment::{Deployment, peer_secret, processes_for};
 use self::faults::Fault;
 use self::options::Options;
-use crate::client::records::{Assignment, Count};
+use self::workers::Workers;
+use crate::client::records::{Assignment, Count, Request};
 use crate::client::{idle_connection, shared_preference};
 use crate::control::{Part, Peer};
 use crate::meter::{Meter, RemoteMeter, usage_of};
@@ -33,7 +36,7 @@ use crate::model::world::World;
 use crate::people::credentials::Credentials;
 use crate::people::crowd::Setting;
 use crate::postgres::{Database, ENGINE_ROLES};
-use crate::report::Results;
+use crate::report::{Gathering, Results};
 use crate::source::ProducerRequest;
 
 const IDLE_CONNECTIONS: u64 = 3_000;
@@ -59,7 +62,7 @@ struct Stage {
     load: Arc<Load>,
     began: i64,
     children: Vec<(&'static str, Process)>,
-    workers: Vec<Peer>,
+    workers: Workers,
     meters: Vec<RemoteMeter>,
     producer: Option<Peer>,
     deployment: Deployment,
@@ -72,9 +75,9 @@ struct Stage {
 pub async fn run(options: Options) -> Result<Results> {
     let mut stage = Stage::set(options).await?;
     let idle_connection_bytes = stage.weigh_idle_connections().await?;
-    let gathered_seconds = stage.connect_clients().await?;
+    let gathering = stage.connect_clients().await?;
     let conducted = stage.conduct().await?;
-    Ok(Results { idle_connection_bytes, gathered_seconds, ..stage.gather_results(conducted).await? })
+    Ok(Results { idle_connection_bytes, gathering, ..stage.gather_results(conducted).await? })
 }
 
 /// Listens with a long backlog. Every process of the run may be waiting to join while Postgres loads, and one
@@ -92,7 +95,7 @@ impl Stage {
         options.postgres.standby |= options.faults().contains(&Fault::Promote);
         let began = crate::now();
         let seed = options.seed.unwrap_or(began as u64 % 1_000_000_000);
-        let has_producer = options.engine.producer.is_some() || options.hosts.remote_producer;
+        let has_producer = !options.has_postgres();
         let cores = Cores::divide(options.engine_cores(), options.client_cores, options.profile().mix)?;
         if options.hosts.nodes.is_empty() {
             let random = || format!("{:032x}", RandomState::new().hash_one(began));
@@ -123,7 +126,7 @@ impl Stage {
             options,
             began,
             children: Vec::new(),
-            workers: Vec::new(),
+            workers: Workers::default(),
             meters: Vec::new(),
             producer: None,
             deployment: Deployment::default(),
@@ -195,7 +198,7 @@ impl Stage {
         for joined in 0..expected {
             let admitted = tokio::time::timeout(Duration::from_secs(900), Peer::admit(listener)).await;
             match admitted.with_context(|| format!("only {joined} of {expected} processes joined"))?? {
-                (Part::Worker, peer) => self.workers.push(peer),
+                (Part::Worker, peer) => self.workers.admit(peer)?,
                 (Part::Meter, peer) => self.meters.push(RemoteMeter::new(peer)),
                 (Part::Producer, peer) => self.producer = Some(peer),
             }
@@ -228,7 +231,7 @@ impl Stage {
         let usage = match self.deployment.with_clients().first() {
             Some(node) => node.pid().and_then(usage_of),
             None => {
-                let mut reading = self.read_meters().await?;
+                let mut reading = self.sample(&Request::Progress).await.usage;
                 reading.remove("edge").or(reading.remove("serve"))
             }
         };
@@ -240,11 +243,11 @@ impl Stage {
     fn deal_clients(&self) -> Result<Vec<Vec<(Subscription, Habit)>>> {
         let candidates = |node: &SocketAddr| -> Vec<_> {
             let (beside, apart): (Vec<_>, _) =
-                (0..self.workers.len()).partition(|worker| self.workers[*worker].host == node.ip());
+                (0..self.workers.all.len()).partition(|worker| self.workers.all[*worker].host == node.ip());
             if self.options.hosts.clients_beside_nodes || apart.is_empty() { beside } else { apart }
         };
         let candidates: Vec<_> = self.deployment.nodes.iter().map(candidates).collect();
-        let mut hands = vec![Vec::new(); self.workers.len()];
+        let mut hands = vec![Vec::new(); self.workers.all.len()];
         for client in &self.load.subscribers.clients {
             let candidates = &candidates[shared_preference(client.0).below(candidates.len())];
             let least_busy = candidates.iter().min_by_key(|worker| hands[**worker].len());
@@ -253,14 +256,12 @@ impl Stage {
         Ok(hands)
     }
 
-    /// Connects all the clients, and returns how many seconds it took until every one was current. If some never
-    /// are, the run begins without them, and they count with their whole wait.
-    async fn connect_clients(&mut self) -> Result<f64> {
+    async fn assign_clients(&mut self) -> Result<()> {
         let (subscribers, workers, hands) =
-            (&self.load.subscribers, self.workers.len(), self.deal_clients()?);
+            (&self.load.subscribers, self.workers.all.len(), self.deal_clients()?);
         let [run, longest_absence] = [self.load.profile.seconds, self.load.profile.longest_absence()]
             .map(|seconds| Duration::from_secs(seconds.into()));
-        for (index, (worker, clients)) in self.workers.iter_mut().zip(hands).enumerate() {
+        for (index, (worker, clients)) in self.workers.all.iter_mut().zip(hands).enumerate() {
             let assignment = Assignment {
                 index,
                 seed: self.load.world.seed,
@@ -286,13 +287,30 @@ impl Stage {
                     ARRIVALS_AT_ONCE
                 },
             };
-            worker.send(&assignment).await?;
+            worker.peer.as_mut().context("a worker has left")?.send(&assignment).await?;
         }
-        let (began, everybody) = (crate::now(), subscribers.clients.len() as u64);
-        let mut best = (0, began);
+        Ok(())
+    }
+
+    /// Connects all the clients, and waits until every one is current. If some never are, the run begins without them,
+    /// and they count with their whole wait.
+    async fn connect_clients(&mut self) -> Result<Gathering> {
+        self.assign_clients().await?;
+        let (began, everybody) = (crate::now(), self.load.subscribers.clients.len() as u64);
+        let (mut best, mut gathering) = ((0, began), Gathering::default());
+        let seconds = || (crate::now() - began) as f64 / 1e6;
         for poll in 1.. {
             tokio::time::sleep(Duration::from_millis(200)).await;
-            let progress = self.tell_workers(&crate::client::records::Request::Progress).await?;
+            let progress = self.tell_workers(&Request::Progress).await;
+            let log = || std::fs::read_to_string(self.scratch.join("log")).unwrap_or_default();
+            ensure!(self.workers.lost.is_empty(), "a worker was lost before the run began\n{}", log());
+            // A worker answers only once it has built its data, which is no part of the cost of a row.
+            if poll == 1 {
+                gathering.samples.push(self.sample(&Request::Progress).await);
+            }
+            for (reached, percent) in gathering.shares_current.iter_mut().zip([50, 90]) {
+                *reached = reached.or((progress.current * 100 >= everybody * percent).then(seconds));
+            }
             if progress.current == everybody {
                 break;
             }
@@ -316,6 +334,8 @@ impl Stage {
                 break;
             }
         }
-        Ok((crate::now() - began) as f64 / 1e6)
+        gathering.seconds = seconds();
+        gathering.samples.push(self.sample(&Request::Progress).await);
+        Ok(gathering)
     }
 }

@@ -23,6 +23,10 @@ pub struct Options {
     /// Overload the engine for a while, and judge the `overload` gate in place of the usual ones.
     #[arg(long, value_enum, conflicts_with_all = ["faults", "seconds", "nodes"])]
     pub overload: Option<Overload>,
+    /// Before the measured run, switch each part of the load on alone for 10 s, and report the CPU for one commit, delivery,
+    /// opened query and reconnection. It adds about a minute.
+    #[arg(long)]
+    pub phases: bool,
     /// Where to write the results.
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
@@ -176,6 +180,11 @@ impl Options {
         }
     }
 
+    /// Whether the source is Postgres, and not the log producer.
+    pub fn has_postgres(&self) -> bool {
+        self.engine.producer.is_none() && !self.hosts.remote_producer
+    }
+
     pub fn has_outside_faults(&self) -> bool {
         self.changes.faults.iter().any(|fault| fault.is_outside())
     }
@@ -224,6 +233,7 @@ impl Options {
             concerned: changes.concerned.unwrap_or(standard.concerned),
             views: changes.views.unwrap_or(standard.views),
             seconds,
+            has_phases: self.phases,
             retention: changes.retention.or((seconds >= LEVEL_SECONDS).then_some(seconds / 3)),
             ..standard
         }

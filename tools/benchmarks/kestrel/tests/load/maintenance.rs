@@ -47,6 +47,7 @@ fn deliveries_are_timed_against_the_bare_reader_only_until_it_has_caught_up() {
     let backfill = Backfill::of(&world, &history).unwrap();
 
     let committed = |it: &Commit| Committed {
+        first_at: it.at,
         revokes: false,
         at: it.at,
         sent_at: None,
@@ -54,7 +55,13 @@ fn deliveries_are_timed_against_the_bare_reader_only_until_it_has_caught_up() {
         class: Class::Ordinary,
     };
     let commits = history.commits.iter().map(|it| (it.position, committed(it))).collect();
-    let timetable = Timetable { start: 0, drift: Default::default(), commits, failovers: Default::default() };
+    let timetable = Timetable {
+        start: 0,
+        seconds: 60,
+        drift: Default::default(),
+        commits,
+        failovers: Default::default(),
+    };
     let receipt = |(it, delay): (&Commit, i64)| Receipt {
         position: it.position,
         at: it.at + delay + 100_000,

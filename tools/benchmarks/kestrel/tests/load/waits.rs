@@ -38,11 +38,21 @@ fn a_client_is_owed_the_changes_between_its_position_and_its_leaving() {
 fn each_delivery_is_timed_in_its_class_and_by_its_kind() {
     let classes = [Class::Ordinary, Class::Broadcast, Class::Storm];
     let commit = |(position, class)| {
-        (position, Committed { at: START, sent_at: None, bare_read_at: None, class, revokes: false })
+        (
+            position,
+            Committed {
+                at: START,
+                sent_at: None,
+                first_at: START,
+                bare_read_at: None,
+                class,
+                revokes: false,
+            },
+        )
     };
     let commits = (0..).zip(classes).map(commit).collect();
     let failovers = Failovers { killed_nodes: vec![3], ..Failovers::default() };
-    let mut timetable = Timetable { start: START, drift: Default::default(), commits, failovers };
+    let mut timetable = Timetable { start: START, seconds: 1, drift: Default::default(), commits, failovers };
     let receipt = |position, client, micros: i64, lost_node| Receipt {
         position,
         at: START + micros,
