@@ -15,9 +15,8 @@ use nix::sys::time::TimeValLike;
 use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::TlsConnector;
 
-use super::tls::{ClientConfig, SERVER_NAME, Tls};
+use super::tls::{ClientConfig, Tls};
 
 /// How long a response may be silent before the client gives up, as in the real client.
 const SILENCE: Duration = Duration::from_secs(45);
@@ -46,6 +45,9 @@ pub enum Piece<'a> {
 pub struct Connection {
     stream: TcpStream,
     tls: Option<Box<Tls>>,
+    /// The microseconds that this end has taken over the handshake and over what it has read since, counted from when
+    /// the bytes reached the socket.
+    pub own_delay: i64,
 }
 
 impl Connection {
@@ -61,13 +63,19 @@ impl Connection {
         let stream = tokio::time::timeout(CONNECT_TIMEOUT, socket.connect(node)).await??;
         stream.set_nodelay(true)?;
         setsockopt(&stream, sockopt::ReceiveTimestamp, &true)?;
-        Ok(Connection { stream, tls: None })
+        Ok(Connection { stream, tls: None, own_delay: 0 })
     }
 
-    pub async fn secure(self, config: &Arc<ClientConfig>) -> Result<Connection> {
-        let connecting = TlsConnector::from(config.clone()).connect(SERVER_NAME.try_into()?, self.stream);
-        let (stream, session) = connecting.await?.into_inner();
-        Ok(Connection { stream, tls: Some(Box::new(Tls(session))) })
+    pub async fn secure(mut self, config: &Arc<ClientConfig>) -> Result<Connection> {
+        let began = crate::now();
+        self.tls = Some(Box::new(Tls::new(config)?));
+        self.write(&[]).await?;
+        self.own_delay += crate::now() - began;
+        while self.tls.as_ref().is_some_and(|tls| tls.is_handshaking()) {
+            self.read(&mut Response::default(), |_| Ok(())).await?;
+            self.write(&[]).await?;
+        }
+        Ok(self)
     }
 
     /// Drops every packet that arrives from now on, so that the kernel acknowledges none, as if a laptop had been shut.
@@ -132,15 +140,17 @@ impl Connection {
         response: &mut Response,
         mut take: impl FnMut(Piece) -> Result<()>,
     ) -> Result<()> {
-        self.read_timed(response, |piece, _| take(piece)).await
+        let arrived = self.read_timed(response, |piece, _| take(piece)).await?;
+        self.own_delay += crate::now() - arrived;
+        Ok(())
     }
 
-    /// The same, and tells `take` when the bytes reached the socket.
+    /// The same, but tells `take` when the bytes reached the socket, returns that time, and leaves the caller to count it.
     pub async fn read_timed(
         &mut self,
         response: &mut Response,
         mut take: impl FnMut(Piece, i64) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<i64> {
         let read = poll_fn(|context| {
             BUFFER.with_borrow_mut(|buffer| {
                 loop {
@@ -151,16 +161,16 @@ impl Connection {
                         Some(tls) => tls.decrypt(&buffer[..length], feed),
                         None => feed(&buffer[..length]),
                     };
-                    return Poll::Ready(fed.map(|()| length));
+                    return Poll::Ready(fed.map(|()| (length, arrived)));
                 }
             })
         });
-        let length = tokio::time::timeout(SILENCE, read).await.context("silence")??;
+        let (length, arrived) = tokio::time::timeout(SILENCE, read).await.context("silence")??;
         if length > 8 << 10 && !response.is_complete() {
             // A first sync must not hold up the clients beside it.
             tokio::task::yield_now().await;
         }
-        Ok(())
+        Ok(arrived)
     }
 
     /// Returns how many bytes it read, and the kernel's time of arrival of the last of them.

@@ -134,18 +134,21 @@ impl Person {
 
     async fn upgrade(&mut self) -> Result<(Connection, Response, Vec<u8>)> {
         let (crowd, began) = (&self.crowd, crate::now());
-        if let Some((Cause::CutOff { .. }, _, own)) = &mut self.behind {
+        if self.lost_node().is_some() {
             crowd.shared.take_turn().await;
-            *own += crate::now() - began;
         }
+        let mut own = crate::now() - began;
         let attempt = async {
             let mut connection = crowd.connect(self.node).await?;
             let mut response =
                 connection.request("/v1/channel", &handshake(crowd.shared.assignment.gzip)).await?;
             let first = connection.expect(&mut response, 101).await?;
+            own += connection.own_delay;
             Ok((connection, response, first))
         };
-        timeout(ATTEMPT, attempt).await.context("no answer to a handshake")?
+        let outcome = timeout(ATTEMPT, attempt).await.context("no answer to a handshake");
+        self.behind.iter_mut().for_each(|(.., earlier)| *earlier += own);
+        outcome?
     }
 
     async fn converse(&mut self, socket: &mut Option<Connection>) -> Result<std::convert::Infallible> {
@@ -178,7 +181,7 @@ impl Person {
             };
             tokio::select! {
                 biased;
-                outcome = connection.read_timed(&mut response, take) => read = outcome,
+                outcome = connection.read_timed(&mut response, take) => read = outcome.map(drop),
                 Some((id, (synced, events))) = fetches.next(), if !fetches.is_empty() => {
                     self.screen.events.extend(events);
                     self.screen.take_fetched(id, synced);
