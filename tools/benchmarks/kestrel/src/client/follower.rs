@@ -18,6 +18,7 @@ use super::gunzip::Gunzip;
 use super::http::{Connection, Head, Piece, Response, escape};
 use super::ledger::Ledger;
 use super::message::{Message, Splitter};
+use super::pile::Pile;
 use super::records::{Assignment, Cause, Count, Outcome, Progress};
 use super::screen::Screen;
 use super::timings::Receipt;
@@ -41,7 +42,7 @@ pub struct Shared {
     pub random: RefCell<Random>,
     pub progress: RefCell<Progress>,
     pub outcome: RefCell<Outcome>,
-    pub receipts: RefCell<Vec<Receipt>>,
+    pub receipts: RefCell<Pile<Receipt>>,
     pub phase: Cell<Option<Phase>>,
     /// How many clients there have been that could have a screen.
     viewers: Cell<u32>,

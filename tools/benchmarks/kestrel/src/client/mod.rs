@@ -6,6 +6,7 @@ pub mod http;
 pub mod ledger;
 mod memo;
 pub mod message;
+pub mod pile;
 pub mod real;
 pub mod records;
 pub mod screen;

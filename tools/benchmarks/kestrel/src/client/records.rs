@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::pile::Pile;
 use super::timings::Timetable;
 use crate::histogram::Histogram;
 use crate::model::oracle::{Claim, Owed};
@@ -200,13 +201,13 @@ impl Wait {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outcome {
-    pub claims: Vec<Claim>,
-    pub samples: Vec<Claim>,
+    pub claims: Pile<Claim>,
+    pub samples: Pile<Claim>,
     /// The claims and samples of the shapes that share a channel with the tasks.
-    pub companions: Vec<Claim<Companion>>,
-    pub accounts: Vec<Account>,
-    pub waits: Vec<Wait>,
-    pub owed: Vec<Owed>,
+    pub companions: Pile<Claim<Companion>>,
+    pub accounts: Pile<Account>,
+    pub waits: Pile<Wait>,
+    pub owed: Pile<Owed>,
     pub refetched_at: Vec<i64>,
     /// The positions of the transactions that this worker's clients received, in order. The coordinator answers with a
     /// [`Timetable`] of them.

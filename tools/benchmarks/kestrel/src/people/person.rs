@@ -89,8 +89,7 @@ impl Person {
         let (shared, until) = (&self.crowd.shared, self.crowd.shared.now());
         let owed = self.is_owed_changes().then(|| {
             let (client, node, lost_node) = (self.number, self.node as u16, self.lost_node());
-            let all = &mut shared.outcome.borrow_mut().owed;
-            all.push(Owed {
+            shared.outcome.borrow_mut().owed.push(Owed {
                 subscription: self.home,
                 after: 0,
                 until,
@@ -98,8 +97,7 @@ impl Person {
                 kind: Kind::Screen,
                 node,
                 lost_node,
-            });
-            all.len() as u32 - 1
+            }) as u32
         });
         for index in 0..self.screen.queries.len() {
             let opening = self.screen.queries[index].opening.take();

@@ -64,9 +64,8 @@ impl Stage {
         let deaths = std::mem::take(&mut self.deployment).deaths;
 
         self.say("reading the source's log".into());
-        let mut states: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.samples.clone()).collect();
-        let mut accounts =
-            Vec::from_iter(outcomes.iter_mut().flat_map(|it| std::mem::take(&mut it.accounts)));
+        let mut states: Vec<_> = outcomes.iter_mut().flat_map(|outcome| outcome.samples.drain()).collect();
+        let mut accounts = take_accounts(&mut outcomes);
         let held = accounts.iter().filter(|it| it.claim.complete).map(|it| it.claim.subscription);
         let (held, has_screens) = (Vec::from_iter(held), self.load.profile.mix.screens);
         if let Some(database) = &self.database {
@@ -98,7 +97,7 @@ impl Stage {
         let (mut timings, late) = time_deliveries(&mut self.workers, &log, &outcomes, &drifts).await;
         self.say("the workers are no longer needed".into());
 
-        let mut claims: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.claims.clone()).collect();
+        let mut claims: Vec<_> = outcomes.iter_mut().flat_map(|outcome| outcome.claims.drain()).collect();
         let connected = claims.iter().filter(|claim| claim.complete).map(|claim| claim.subscription);
         let subscriptions = HashSet::from_iter(connected).len() + HashSet::from_iter(&held).len();
         let (clients_checked, states_checked) = (claims.len() + accounts.len(), states.len());
@@ -113,7 +112,7 @@ impl Stage {
         } else {
             judge(&self.load.world, &history.commits, &claims, &owed)
         };
-        let companions: Vec<_> = outcomes.iter().flat_map(|outcome| outcome.companions.clone()).collect();
+        let companions: Vec<_> = outcomes.iter_mut().flat_map(|outcome| outcome.companions.drain()).collect();
         verdict.flaws.extend(screens::judge(&self.load.world, &history.commits, &companions));
         let in_vain =
             Vec::from_iter(verdict.never_delivered.iter().map(|it| Receipt::in_vain(it.0, &owed[it.1])));
@@ -122,7 +121,7 @@ impl Stage {
         Ok(Results {
             clock_error: clock_error.unwrap_or(0),
             clock_drift: drifts.iter().map(|drift| drift.micros.abs()).max().unwrap_or(0),
-            waits: outcomes.iter().flat_map(|outcome| outcome.waits.clone()).collect(),
+            waits: outcomes.iter_mut().flat_map(|outcome| outcome.waits.drain()).collect(),
             deaths,
             refetched_at: outcomes.iter().flat_map(|outcome| outcome.refetched_at.clone()).collect(),
             options: self.options,
@@ -155,6 +154,17 @@ impl Stage {
     }
 }
 
+/// Each worker numbers its own [`Owed`]s. The accounts that are returned refer to those of all the workers, in order.
+fn take_accounts(outcomes: &mut [Outcome]) -> Vec<Account> {
+    let (mut accounts, mut earlier) = (Vec::new(), 0);
+    for outcome in outcomes {
+        let renumbered = |it: Account| Account { owed: it.owed.map(|index| index + earlier), ..it };
+        accounts.extend(outcome.accounts.drain().map(renumbered));
+        earlier += outcome.owed.iter().count() as u32;
+    }
+    accounts
+}
+
 async fn time_deliveries(
     workers: &mut Workers,
     log: &Log<'_>,
@@ -176,4 +186,32 @@ async fn time_deliveries(
     };
     workers.each(ask).await;
     all.into_inner()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::subscribers::{Kind, Subscription};
+
+    #[test]
+    fn an_account_keeps_its_own_clients_wait_among_several_workers() {
+        let outcome = |client: u32| {
+            let (subscription, mut outcome) = (Subscription::Visible(client), Outcome::default());
+            let owed = Owed {
+                subscription,
+                after: 0,
+                until: 0,
+                client,
+                kind: Kind::Screen,
+                node: 0,
+                lost_node: None,
+            };
+            let (claim, owed) =
+                (Claim::state(Query::whole(subscription), 0, Default::default()), outcome.owed.push(owed));
+            outcome.accounts.push(Account { claim, spells: Vec::new(), owed: Some(owed as u32) });
+            outcome
+        };
+        let accounts = take_accounts(&mut [7, 8, 9].map(outcome));
+        assert_eq!(Vec::from_iter(accounts.iter().map(|it| it.owed)), [0, 1, 2].map(Some));
+    }
 }
