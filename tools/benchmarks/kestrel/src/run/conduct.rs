@@ -141,8 +141,13 @@ impl Stage {
         if second == 0 {
             let postgres = self.database.iter().flat_map(Database::processes).map(|(_, pid)| pid);
             confine(postgres.chain([std::process::id()]), &cores.source)?;
-            for (role, child) in &self.children {
-                confine([child.pid()], if *role == GENERATOR { &cores.clients } else { &cores.source })?;
+            // The workers come first.
+            for (index, (role, child)) in self.children.iter().enumerate() {
+                let is_worker = *role == GENERATOR;
+                confine(
+                    [child.pid()],
+                    if is_worker { cores.of_worker(index, self.workers.all.len()) } else { &cores.source },
+                )?;
             }
         }
         let is_starved = self.load.profile.overload == Some(Overload::Cores)

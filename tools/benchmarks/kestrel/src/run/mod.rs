@@ -96,7 +96,8 @@ impl Stage {
         let began = crate::now();
         let seed = options.seed.unwrap_or(began as u64 % 1_000_000_000);
         let has_producer = !options.has_postgres();
-        let cores = Cores::divide(options.engine_cores(), options.client_cores, options.profile().mix)?;
+        let cores =
+            Cores::divide(options.engine_cores(), options.client_cores, &options.profile(), !has_producer)?;
         if options.hosts.nodes.is_empty() {
             let random = || format!("{:032x}", RandomState::new().hash_one(began));
             options.hosts.secret.get_or_insert_with(random);

@@ -45,7 +45,8 @@ pub struct Options {
     /// All clients arrive at once, instead of a few hundred at a time.
     #[arg(long)]
     pub cold_start: bool,
-    /// Keep so many cores for the clients alone. On 16 or more, the default is a third, or a fifth in a rough mix.
+    /// Keep so many cores for the clients alone. On 16 or more, the default is a third, or a fifth in a rough mix. With the
+    /// log producer it is up to half, if the clients need that.
     #[arg(long)]
     pub client_cores: Option<usize>,
     #[arg(long, default_value_t = 8)]
