@@ -18,27 +18,33 @@ thread_local! {
     #[allow(clippy::vec_box, reason = "a response has room for a pointer, not for an inflater")]
     static SPARE: RefCell<Vec<Box<Decompress>>> = const { RefCell::new(Vec::new()) };
     static TEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 << 10]);
-    static INFLATER: RefCell<Decompress> = RefCell::new(Decompress::new(false));
+    static INFLATER: RefCell<(Decompress, Vec<u8>)> = RefCell::new((Decompress::new(false), Vec::new()));
     static INFLATED: RefCell<Memo<Option<Vec<u8>>>> = const { RefCell::new(Memo::new()) };
 }
 
-/// Gives `take` the text of some deflate blocks that end in a flush. It is `None` if they are anything else.
-pub fn with_inflated<T>(blocks: &[u8], take: impl FnOnce(&[u8]) -> T) -> Option<T> {
-    let inflate = |inflater: &mut Decompress| {
-        // A last block can follow only if the flush was one, and not the same bytes in the middle of a block.
-        let (stream, mut text) = ([blocks, &LAST_BLOCK].concat(), Vec::new());
+/// Gives `take` the text of some deflate blocks, which are given in parts and end in a flush. It is `None` if they are
+/// anything else.
+pub fn with_inflated<T>(parts: &[&[u8]], take: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    INFLATER.with_borrow_mut(|(inflater, text)| {
         inflater.reset(false);
-        loop {
-            text.reserve(12 * stream.len());
-            let rest = &stream[inflater.total_in() as usize..];
-            if inflater.decompress_vec(rest, &mut text, FlushDecompress::None).ok()? == Status::StreamEnd {
-                return (inflater.total_in() as usize == stream.len()).then_some(text);
+        // A last block can follow only if the flush was one, and not the same bytes in the middle of a block.
+        let (mut status, mut given) = (Status::Ok, 0);
+        for part in parts.iter().copied().chain([&LAST_BLOCK[..]]) {
+            given += part.len();
+            while status != Status::StreamEnd {
+                let (rest, written) = (given - inflater.total_in() as usize, inflater.total_out() as usize);
+                if written == text.len() {
+                    text.resize((2 * written).max(64 << 10), 0);
+                } else if rest == 0 {
+                    break;
+                }
+                let rest = &part[part.len() - rest..];
+                status = inflater.decompress(rest, &mut text[written..], FlushDecompress::None).ok()?;
             }
-            (text.len() == text.capacity()).then_some(())?;
         }
-    };
-    INFLATED
-        .with_borrow_mut(|memo| memo.get(blocks, || INFLATER.with_borrow_mut(inflate)).as_deref().map(take))
+        let is_whole = status == Status::StreamEnd && inflater.total_in() as usize == given;
+        is_whole.then(|| take(&text[..inflater.total_out() as usize]))
+    })
 }
 
 /// Reads a stored block, or the blocks up to a flush, if all of that has arrived. Returns what follows.
@@ -52,7 +58,9 @@ fn whole_blocks(bytes: &[u8], take: impl FnOnce(&[u8])) -> Option<&[u8]> {
     }
     let (blocks, rest) = bytes.split_at(memchr::memmem::find(bytes, &FLUSH[1..])? + FLUSH[1..].len());
     // The block that ends a body looks like a flush.
-    (blocks != LAST_BLOCK).then(|| with_inflated(blocks, take))?.map(|()| rest)
+    (blocks != LAST_BLOCK).then_some(())?;
+    let inflate = || with_inflated(&[blocks], <[u8]>::to_vec);
+    INFLATED.with_borrow_mut(|memo| memo.get(blocks, inflate).as_deref().map(take)).map(|()| rest)
 }
 
 #[derive(Default)]
@@ -163,6 +171,8 @@ mod tests {
             [&HEADER_START[..], &[0; 6], blocks, stored, &FLUSH, blocks, &LAST_BLOCK, &trailer].concat();
         (1..=wire.len()).for_each(|size| assert!(read(&wire, size).unwrap() == text));
         assert!(read(&[&wire[..10], &wire[10 + blocks.len()..]].concat(), wire.len()).is_err());
-        assert_eq!(with_inflated(&[&blocks[..blocks.len() / 2], &FLUSH[1..]].concat(), |_| ()), None);
+        assert_eq!(with_inflated(&[&blocks[..blocks.len() / 2], &FLUSH[1..]], |_| ()), None);
+        let parts = [blocks; 100];
+        assert!(with_inflated(&parts, <[u8]>::to_vec) == Some(shared.repeat(parts.len())));
     }
 }

@@ -292,12 +292,14 @@ impl Response {
 }
 
 pub fn escape(text: &str) -> String {
-    let mut escaped = String::with_capacity(text.len());
+    const HEX: &[u8; 16] = b"0123456789ABCDEF";
+    let mut escaped = String::with_capacity(2 * text.len());
     for byte in text.bytes() {
         match byte {
             b' ' => escaped.push('+'),
             _ if byte.is_ascii_alphanumeric() || b"-_.".contains(&byte) => escaped.push(byte.into()),
-            _ => escaped += &format!("%{byte:02X}"),
+            _ => escaped
+                .extend([b'%', HEX[usize::from(byte >> 4)], HEX[usize::from(byte & 15)]].map(char::from)),
         }
     }
     escaped

@@ -63,6 +63,11 @@ impl Splitter {
     }
 }
 
+/// Passes each message of a whole array to `take`. It is for a text that few other clients receive.
+pub fn split_array(bytes: &[u8], take: impl FnMut(Message)) {
+    split(bytes, PUBLIC, take);
+}
+
 /// Does what [`split`] does, but parses a text only for the first of the clients that receive it.
 fn split_once_for_all<'a>(bytes: &'a [u8], schema: &str, take: impl FnMut(Message)) -> &'a [u8] {
     if bytes.len() < WORTH_REMEMBERING || schema != PUBLIC {
@@ -99,6 +104,7 @@ impl<'a> Reader<'a> {
     fn message(&mut self, schema: &str) -> Option<Message> {
         let mut message = Message::default();
         let (mut key, mut id, mut updated_at): (&[u8], &[u8], &[u8]) = Default::default();
+        let mut next_column = 0;
         self.object(|reader, name| match name {
             b"key" => reader.value().map(|text| key = text),
             b"headers" => {
@@ -106,12 +112,18 @@ impl<'a> Reader<'a> {
             }
             b"value" => reader.object(|reader, name| {
                 let text = reader.value()?;
-                let column = COLUMNS.iter().position(|column| column.as_bytes() == name);
+                // Columns usually come in the table's order.
+                let column = (next_column..COLUMNS.len())
+                    .chain(0..next_column)
+                    .find(|it| COLUMNS[*it].as_bytes() == name);
+                next_column = column.map_or(0, |column| column + 1);
                 match column {
                     // Only this column has quotes in it, which JSON escapes.
-                    Some(ATTRIBUTES) => message
-                        .cells
-                        .set(ATTRIBUTES, &Vec::from_iter(text.iter().copied().filter(|byte| *byte != b'\\'))),
+                    Some(ATTRIBUTES) => {
+                        let mut unescaped = text.to_vec();
+                        unescaped.retain(|byte| *byte != b'\\');
+                        message.cells.set(ATTRIBUTES, &unescaped)
+                    }
                     Some(column) => message.cells.set(column, text),
                     None => {}
                 }
@@ -154,26 +166,50 @@ impl<'a> Reader<'a> {
         Some(())
     }
 
+    fn skip(&mut self) -> Option<()> {
+        self.object(|_, _| Some(()))
+    }
+
     /// A string's text, still escaped, or a number or a word. Arrays and objects are skipped.
+    #[inline(always)]
     fn value(&mut self) -> Option<&'a [u8]> {
         match self.peek()? {
             b'"' => {
                 let mut end = 1;
                 loop {
-                    end += memchr::memchr2(b'"', b'\\', self.0.get(end..)?)?;
+                    end += quote_or_backslash(self.0.get(end..)?)?;
                     if self.0[end] == b'"' {
                         return self.0.split_off(..=end).map(|quoted| &quoted[1..end]);
                     }
                     end += 2;
                 }
             }
-            b'{' | b'[' => self.object(|_, _| Some(())).map(|()| &[][..]),
+            b'{' | b'[' => self.skip().map(|()| &[][..]),
             _ => {
                 let length = self.0.iter().position(|byte| matches!(byte, b',' | b'}' | b']' | b' '))?;
                 self.0.split_off(..length.max(1))
             }
         }
     }
+}
+
+/// Looks at eight bytes at a time. Most strings are so short that calling `memchr` would take longer.
+#[inline]
+fn quote_or_backslash(bytes: &[u8]) -> Option<usize> {
+    const ONES: u64 = u64::from_ne_bytes([1; 8]);
+    let (words, rest) = bytes.as_chunks::<8>();
+    for (index, word) in words.iter().enumerate() {
+        // The lowest bit that this sets is the top one of the first byte that is equal.
+        let equal = |byte: u8| {
+            let differences = u64::from_le_bytes(*word) ^ (ONES * u64::from(byte));
+            differences.wrapping_sub(ONES) & !differences & (ONES << 7)
+        };
+        let found = equal(b'"') | equal(b'\\');
+        if found != 0 {
+            return Some(8 * index + found.trailing_zeros() as usize / 8);
+        }
+    }
+    Some(8 * words.len() + rest.iter().position(|byte| b"\"\\".contains(byte))?)
 }
 
 fn header(message: &mut Message, name: &[u8], text: &[u8]) {

@@ -32,8 +32,10 @@ pub struct Messages {
 
 impl Messages {
     pub fn feed(&mut self, bytes: &[u8], mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        self.unfinished.extend(bytes);
-        let mut rest = &self.unfinished[..];
+        let mut joined = std::mem::take(&mut self.unfinished);
+        let is_continued = !joined.is_empty();
+        joined.extend_from_slice(if is_continued { bytes } else { &[] });
+        let mut rest = if is_continued { &joined } else { bytes };
         loop {
             let mut cursor = Cursor::new(rest);
             let Some((header, length)) = FrameHeader::parse(&mut cursor)? else { break };
@@ -44,14 +46,15 @@ impl Messages {
                     take(payload)?
                 }
                 FrameHeader { opcode: OpCode::Data(Data::Text), is_final: true, .. } => {
-                    let blocks = [payload, &[0, 0, 0xff, 0xff]].concat();
+                    let blocks = [payload, &[0, 0, 0xff, 0xff]];
                     with_inflated(&blocks, &mut take).context("a message that does not inflate")??
                 }
                 _ => bail!("a WebSocket frame of type {}", header.opcode),
             }
             rest = after;
         }
-        self.unfinished = rest.to_vec();
+        // A long message is not copied again for each of its pieces.
+        self.unfinished = if is_continued && rest.len() == joined.len() { joined } else { rest.to_vec() };
         Ok(())
     }
 }

@@ -180,9 +180,9 @@ impl Person {
             tokio::select! {
                 biased;
                 outcome = connection.read_timed(&mut response, take) => read = outcome.map(drop),
-                Some((id, (synced, events))) = fetches.next(), if !fetches.is_empty() => {
+                Some((id, (synced, events, own))) = fetches.next(), if !fetches.is_empty() => {
                     self.screen.events.extend(events);
-                    self.screen.take_fetched(id, synced);
+                    self.screen.take_fetched(id, synced, own);
                 }
                 () = &mut timer => {
                     let now = shared.now();

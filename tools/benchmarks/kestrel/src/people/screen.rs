@@ -2,14 +2,17 @@
 //!
 //! Every checkpoint is an up-to-date for each member's [`Ledger`], which proves that they all were at that position.
 
+use std::sync::LazyLock;
+
 use anyhow::{Context, Result, bail};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use memchr::memmem::Finder;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
 
 use super::query::{Form, PLACES, Query};
 use super::totals::Totals;
 use crate::client::ledger::Ledger;
-use crate::client::message::{Message, Splitter};
+use crate::client::message::{Message, split_array};
 use crate::model::subscribers::Kind;
 
 /// A node lets only so many queries of a channel wait for their first rows.
@@ -51,7 +54,7 @@ pub struct Opening {
     pub since: i64,
     pub kind: Kind,
     pub is_unread: bool,
-    /// How late the load generator was in asking.
+    /// How late the load generator was in asking, and in reading rows over HTTP.
     pub own: i64,
 }
 
@@ -106,21 +109,48 @@ struct Joined {
     handle: String,
 }
 
+/// An `add` frame, or one of the shapes in an [`Open`].
+#[derive(Serialize)]
+struct Entry<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    handle: Option<&'a str>,
+    id: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    offset: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    r#type: Option<&'a str>,
+    url: String,
+}
+
+#[derive(Serialize)]
+struct Open<'a> {
+    cursor: Option<String>,
+    cursor_check: Option<u64>,
+    cursor_handle: Option<&'a str>,
+    refetch_windows: bool,
+    shapes: Vec<Entry<'a>>,
+    token: &'a str,
+    r#type: &'a str,
+}
+
 impl Held {
     pub fn is_member(&self) -> bool {
         self.standing == Standing::Member
     }
 
-    fn entry(&self) -> Value {
+    fn entry(&self) -> Entry<'_> {
         let (id, url, Synced { handle, offset, .. }) = (self.id, self.query.url(), &self.synced);
+        let (r#type, handle) = (Some("add"), Some(handle.as_str()));
         match self.standing {
-            Standing::Member => json!({ "id": id, "url": url, "handle": handle }),
-            Standing::Joining => {
-                json!({ "type": "add", "id": id, "url": url, "handle": handle, "offset": offset })
-            }
-            _ => json!({ "type": "add", "id": id, "url": url, "offset": "-1" }),
+            Standing::Member => Entry { handle, id, offset: None, r#type: None, url },
+            Standing::Joining => Entry { handle, id, offset: Some(offset), r#type, url },
+            _ => Entry { handle: None, id, offset: Some("-1"), r#type, url },
         }
     }
+}
+
+fn text(frame: impl Serialize) -> String {
+    serde_json::to_string(&frame).expect("a frame has only text for keys")
 }
 
 impl Synced {
@@ -128,7 +158,7 @@ impl Synced {
     pub fn receive(&mut self, form: Form, array: &[u8], events: &mut Vec<Event>) -> bool {
         let tasks = form.has_totals().then(|| self.totals.receive(form, array, events));
         let (mut rows, mut due, mut is_up_to_date) = (0, None, false);
-        Splitter::default().feed(tasks.as_deref().unwrap_or(array), |message| {
+        split_array(tasks.as_deref().unwrap_or(array), |message| {
             events.extend(self.ledger.receive(&message).err().map(Event::Broken));
             rows += u64::from(message.operation.is_some());
             (due, is_up_to_date) = (due.or(message.due), message.up_to_date);
@@ -171,16 +201,15 @@ impl Screen {
             }
         }
         let resumed = self.queries.iter().filter(|held| held.standing != Standing::Unasked);
-        let frame = json!({
-            "type": "open",
-            "token": token,
-            "refetch_windows": true,
-            "cursor": self.cursor.map(|(position, _)| position.to_string()),
-            "cursor_check": self.cursor.and_then(|(_, check)| check),
-            "cursor_handle": self.queries.iter().find(|held| held.is_member()).map(|held| &held.synced.handle),
-            "shapes": Value::from_iter(resumed.map(Held::entry)),
-        });
-        self.outbox = vec![frame.to_string()];
+        self.outbox = vec![text(Open {
+            cursor: self.cursor.map(|(position, _)| position.to_string()),
+            cursor_check: self.cursor.and_then(|(_, check)| check),
+            cursor_handle: self.queries.iter().find(|held| held.is_member()).map(|held| &*held.synced.handle),
+            refetch_windows: true,
+            shapes: resumed.map(Held::entry).collect(),
+            token,
+            r#type: "open",
+        })];
         self.ask();
     }
 
@@ -188,15 +217,16 @@ impl Screen {
         let room = MOST_OPENING - self.queries.iter().filter(|held| held.standing == Standing::Asked).count();
         for held in self.queries.iter_mut().filter(|held| held.standing == Standing::Unasked).take(room) {
             held.standing = Standing::Asked;
-            self.outbox.push(held.entry().to_string());
+            self.outbox.push(text(held.entry()));
         }
     }
 
-    pub fn take_fetched(&mut self, id: u32, synced: Synced) {
+    pub fn take_fetched(&mut self, id: u32, synced: Synced, own_delay: i64) {
         if let Some(held) = self.queries.iter_mut().find(|held| held.id == id) {
             self.next_id += 1;
+            held.opening.iter_mut().for_each(|opening| opening.own += own_delay);
             (held.id, held.synced, held.standing) = (self.next_id, synced, Standing::Joining);
-            self.outbox.push(held.entry().to_string());
+            self.outbox.push(text(held.entry()));
         }
     }
 
@@ -204,7 +234,8 @@ impl Screen {
     pub fn take_frame(&mut self, text: &[u8]) -> Result<()> {
         // The messages come last, and are nearly all of the text. They are scanned only once.
         const MESSAGES: &[u8] = br#","messages":"#;
-        let (head, messages) = match memchr::memmem::find(text, MESSAGES) {
+        static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(MESSAGES));
+        let (head, messages) = match FINDER.find(text) {
             Some(at) => (&[&text[..at], b"}"].concat()[..], &text[at + MESSAGES.len()..]),
             None => (text, &[][..]),
         };

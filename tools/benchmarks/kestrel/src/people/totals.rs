@@ -4,13 +4,24 @@
 //! checks the sum at the first and the last of each run of checkpoints at which it was the same.
 
 use std::hash::BuildHasher;
+use std::sync::LazyLock;
 
-use memchr::memmem;
+use memchr::memmem::{Finder, FinderRev};
 use serde::{Deserialize, Serialize};
 
 use super::query::Form;
 use super::screen::Event;
 use crate::model::task::STATUSES;
+
+/// What only a related row has in it, and what only a count has.
+static MARKS: LazyLock<[Finder; 2]> =
+    LazyLock::new(|| [r#""related":"#, r#""operation":"add""#].map(Finder::new));
+
+/// Where the last message about a row begins. JSON escapes the quotes in a string, so no value looks like that.
+pub fn last_message(array: &[u8]) -> Option<usize> {
+    static START: LazyLock<FinderRev> = LazyLock::new(|| FinderRev::new(r#"{"key":"#));
+    START.rfind(array)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Spell {
@@ -59,11 +70,9 @@ struct Headers<'a> {
 impl Totals {
     /// Takes its own messages out of an array, and returns the rest.
     pub fn receive(&mut self, form: Form, mut array: &[u8], events: &mut Vec<Event>) -> Vec<u8> {
-        let mark: &[u8] = if form == Form::Counts { br#""operation":"add""# } else { br#""related":"# };
+        let mark = &MARKS[usize::from(form == Form::Counts)];
         let mut others = Vec::with_capacity(array.len());
-        while let Some(start) =
-            memmem::find(array, mark).and_then(|at| memmem::rfind(&array[..at], br#"{"key":"#))
-        {
+        while let Some(start) = mark.find(array).and_then(|at| last_message(&array[..at])) {
             others.extend_from_slice(&array[..start]);
             let mut messages = serde_json::Deserializer::from_slice(&array[start..]).into_iter();
             if messages.next().and_then(|message| self.add(message.ok()?, events)).is_none() {
