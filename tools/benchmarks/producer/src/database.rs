@@ -98,9 +98,11 @@ impl Database {
         for (due, write) in
             Traffic::new(profile, world, subscribers, from).take_while(|(due, _)| *due < until.at())
         {
-            while due > self.now() {
+            if due > self.now() {
                 self.grown.notify_one();
-                std::thread::sleep(Duration::from_millis(1));
+            }
+            while due > self.now() {
+                std::thread::sleep(Duration::from_micros((due - self.now()).max(1_000) as u64));
             }
             let inner = &mut *self.inner.lock();
             let changes = write.changes(due, &inner.state);

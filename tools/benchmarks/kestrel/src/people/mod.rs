@@ -17,6 +17,7 @@ pub const LEFT_OUT: &[&str] = &[
     "All clients are in one zone.",
     "Nobody has been away for longer than the run.",
     "Counts and related rows are checked only at the first and the last checkpoint of each value that they show.",
+    "A change that alters only counts is checked but not timed, since their messages have no positions.",
     "The engine has `--max-subscriptions 4000000`, which is not its default.",
 ];
 

@@ -6,7 +6,7 @@ use crate::client::records::Count;
 use crate::model::maintenance::BACKFILLED_TASKS;
 use crate::model::profile::SECOND;
 use crate::model::screens;
-use crate::model::state::Change;
+use crate::model::state::{Change, Commit};
 use crate::model::subscribers::Subscription;
 use crate::model::traffic::{ROUGH_LINK_SHARE, Storm};
 use crate::people::crowd::{NAVIGATES_EVERY, QUERIES, UNREAD_ONE_IN};
@@ -22,6 +22,13 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
     let during = results.start..results.start + i64::from(whole_seconds) * SECOND;
     let commits = results.history.commits.iter().filter(|commit| during.contains(&commit.at));
     let links = commits.clone().filter(|commit| matches!(commit.changes[..], [Change::Set(..)])).count();
+    // In `screens`, a storm of one old task may change nobody's rows.
+    let is_storm = |commit: &&Commit| Storm::of(commit).is_some();
+    let storms_made = if profile.mix.screens {
+        commits.clone().filter(is_storm).count()
+    } else {
+        storms.iter().filter(|storm| storm.second < seconds).count()
+    };
     let commits = commits.count();
     let connected = |sample: &Sample| sample.progress.current + sample.progress.get(Count::Stalled);
     let clients = samples[1..].iter().map(connected).sum::<u64>() as f64 / (samples.len() - 1) as f64;
@@ -51,11 +58,7 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
             each_second(Count::Arrived) + each_second(Count::Resumed),
             profile.churn_per_second(),
         ),
-        (
-            "storms",
-            storms.iter().filter(|storm| storm.second < seconds).count() as f64,
-            storms_due.count() as f64,
-        ),
+        ("storms", storms_made as f64, storms_due.count() as f64),
         ("subscriptions_per_member_storm", moved as f64, profile.subscribed(3_000).into()),
     ];
     if profile.mix.dependencies {
