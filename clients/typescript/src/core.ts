@@ -670,7 +670,7 @@ function addEdit(edits: Map<RowKey, Edit>, key: RowKey, edit: Edit) {
 
 const columnsIn = (schema: Schema): Column[] =>
   Object.entries(schema).map(([name, { type, dims, pk_index, ...others }]) => {
-    const kept = Object.entries(others).filter(([name]) => /^(aggregate|scale|length|enum|collation)$/.test(name))
+    const kept = Object.entries(others).filter(([name]) => /^(aggregate|scale|length|enum|collation|rule)$/.test(name))
     return { name, type, isArray: Boolean(dims), keyIndex: pk_index, ...Object.fromEntries(kept) }
   })
 

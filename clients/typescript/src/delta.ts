@@ -34,6 +34,21 @@ export interface Column {
   readonly enum?: boolean
   /** It is `C` for text in byte order, or else names a locale. Text that has none is in English or in byte order. */
   readonly collation?: string
+  /** One column of a named shape may carry this. It is about the whole query. */
+  readonly rule?: Rule & { readonly relations?: readonly Rule[] }
+}
+
+/** What the engine tells of a named shape's own definition. Only guesses use it. */
+export interface Rule {
+  /** Some of the conditions that all its rows meet. */
+  readonly where?: string
+  readonly params?: Readonly<Record<string, string>>
+  /** The columns in which all its rows have one value. */
+  readonly fixed?: readonly string[]
+  /** Whether `where` has every use of the values that the request gives. */
+  readonly has_request?: boolean
+  readonly order_by?: string
+  readonly limit?: number
 }
 
 /**

@@ -1,8 +1,9 @@
-// What a query's key says about the rows that belong in its result.
+// What a query's key, and its named shape's rule, say about the rows that belong in its result.
 
 import type { QueryKey, Relation } from "../delta.js"
-import { isProxied, limitOf, urlOf } from "../keys.js"
+import { isProxied, keyOf, limitOf, urlOf, withParameters } from "../keys.js"
 import type { Result, State } from "../state.js"
+import { Membership } from "./rule.js"
 import { type Filter, filterOf, type Order, orderOf } from "./sql.js"
 
 export interface Definition {
@@ -10,7 +11,12 @@ export interface Definition {
   readonly name: string
   /** The name with the `params`. Only the engine knows which rows that has, and `filter` chooses among them. */
   readonly scope: string
+  readonly shape: Membership
   readonly filter: Filter
+  /** The key of a query for the whole scope, if that can be narrowed. */
+  readonly source?: QueryKey
+  /** Whether it is one of the queries of `pins.ts`, and not the app's. */
+  readonly isPin: boolean
   readonly primaryKey: readonly string[]
   readonly order?: Order
   readonly limit?: number
@@ -27,6 +33,9 @@ interface Choice {
   limit?: number
   include?: Record<string, Choice>
 }
+
+/** A pin's filter begins with this. */
+export const PIN = "/* pin */ "
 
 const NARROWING = /^(table|where|params\[\d+\]|columns|order_by|limit|group_by|select|include)$/
 const known = new WeakMap<Result["saved"], Definition>()
@@ -51,21 +60,32 @@ export function definitionOf(key: QueryKey, { results }: State): Definition {
           include: JSON.parse(given("include") ?? "{}"),
         }
   const relation = relations[Number(number)]
-  const { where, params = [], order_by, limit } = choiceOf(relation)
+  const rules = results.get(query)!.saved.columns.find((column) => column.rule)?.rule
+  const rule = (relation ? rules?.relations?.[Number(number) - 1] : rules) ?? {}
+  const { where, params = [], order_by = rule.order_by, limit = rule.limit } = choiceOf(relation)
+  const isPin = Boolean(where?.startsWith(PIN))
   const name =
     relation?.shape ?? (isProxied(key) ? path : (given("table") ?? decodeURIComponent(path.split("/").at(-1)!)))
   const keyed = saved.columns.filter(({ keyIndex, aggregate }) => keyIndex !== undefined || aggregate === "group")
   const primaryKey = keyed.sort((a, b) => (a.keyIndex ?? 0) - (b.keyIndex ?? 0)).map((column) => column.name)
+  const grouping = saved.columns.some(({ aggregate }) => aggregate)
+    ? { groupBy: given("group_by"), select: given("select") }
+    : undefined
+  const own = relation ? [] : [...all].filter(([name]) => isProxied(key) || !NARROWING.test(name))
+  const scope = scopeOf(name, own)
+  const whole = { table: given("table"), columns: given("columns"), ...Object.fromEntries(own) }
+  const source = relation ? keyOf(name) : withParameters(path, whole)
   const definition = {
     name,
-    scope: scopeOf(name, relation ? [] : [...all].filter(([name]) => isProxied(key) || !NARROWING.test(name))),
-    filter: filterOf(where, params),
+    scope,
+    shape: new Membership(rule, scope, scopeOf(name, []).slice(0, -2)),
+    filter: filterOf(isPin ? where!.slice(PIN.length) : where, params),
+    source: isProxied(key) || rule.limit || grouping ? undefined : source,
+    isPin,
     primaryKey,
     order: order_by ? orderOf(order_by, primaryKey) : undefined,
     limit,
-    grouping: saved.columns.some(({ aggregate }) => aggregate)
-      ? { groupBy: given("group_by"), select: given("select") }
-      : undefined,
+    grouping,
     parents: relation && { key: relation.parent ? `${query}#${relation.parent}` : query, on: relation.on },
   }
   known.set(saved, definition)

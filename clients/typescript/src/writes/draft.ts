@@ -1,7 +1,7 @@
 // The rows as the pending writes would leave them. It is made afresh from each published state, which it never changes.
 
 import type { Parsers, Row, Value } from "../api.js"
-import type { RowKey, Table, TextRow } from "../delta.js"
+import type { QueryKey, RowKey, Table, TextRow } from "../delta.js"
 import type { Result, State } from "../state.js"
 import { print, reader } from "../values.js"
 import { type Definition, definitionOf, scopeOf } from "./definition.js"
@@ -17,23 +17,30 @@ export interface GuessedRow {
   after?: TextRow
   /** The scopes that are known to have the row, since a query of theirs holds it or a guess has inserted it there. */
   readonly scopes: Set<string>
-  /** The row as the engine last sent it, and the conditions of the queries that it was sent to. */
-  readonly sent?: { text: TextRow; conditions: ReadonlySet<string> }
+  /** The row as the engine last sent it, and the scopes and conditions of the queries that it was sent to. */
+  readonly sent?: { text: TextRow; scopes: ReadonlySet<string>; conditions: ReadonlySet<string> }
 }
 
 /** What an earlier draft hands on, so that a row outlasts the write that takes it out of a query while another is pending. */
 export interface Legacy {
-  /** As the guesses of the writes that have since been applied left them. */
+  /** As the guesses of the writes that have since been applied left them, or else as they were before those. */
   readonly rows: ReadonlyMap<RowKey, GuessedRow>
   readonly tables: ReadonlyMap<string, { table: Table }>
   readonly kin?: Kin
+  readonly sortKeys: SortKeys
 }
+
+/** By aggregate, the sort key of each group that it has had. Nothing else says where a group of an enum belongs. */
+type SortKeys = ReadonlyMap<QueryKey, ReadonlyMap<RowKey, string>>
 
 /** How a result differs from the engine's. A row that is `undefined` has left it. */
 export type Differences = Map<RowKey, { table: Table; text: TextRow } | undefined>
 
 export class Draft {
   readonly rows = new Map<RowKey, GuessedRow>()
+  /** The rows that guesses have looked for, found or not, each with its shape and the values of its primary key. */
+  readonly used = new Map<RowKey, { name: string; values: readonly string[] }>()
+  readonly sortKeys = new Map<QueryKey, ReadonlyMap<RowKey, string>>()
   /** It is set by `finish`. */
   kin?: Kin
   readonly #tables = new Map<string, { table: Table; columns: Columns }>()
@@ -55,6 +62,10 @@ export class Draft {
     private readonly legacy?: Legacy,
   ) {
     for (const [key, result] of state.results) this.#definitions.set(result, definitionOf(key, state))
+    for (const [key, { members, saved }] of state.results) {
+      if (saved.columns.some(({ aggregate }) => aggregate === "group"))
+        this.sortKeys.set(key, new Map([...(legacy?.sortKeys.get(key) ?? []), ...members]))
+    }
     for (const [key, row] of legacy?.rows ?? []) {
       const scopes = new Set([...row.scopes].filter((scope) => row.after && this.#mayHaveLeft(scope, key, row)))
       if (scopes.size > 0) this.#departed.set(key, { ...row, scopes })
@@ -94,12 +105,24 @@ export class Draft {
   /** For the next draft, once these of its writes have been applied. */
   legacyAfter(writes: readonly string[]): Legacy {
     const departed = [...this.#departed].filter(([key]) => this.rows.has(key))
-    const rows = new Map([...departed, ...writes.flatMap((write) => this.#outcomes.get(write) ?? [])])
+    // An applied write can push a row out of a window before a pin holds that row.
+    const pushed = [...(writes.length > 0 ? this.rows : [])].map(
+      ([key, row]) => [key, { ...row, after: row.before }] as const,
+    )
+    const applied = writes.flatMap((write) => this.#outcomes.get(write) ?? [])
+    const rows = new Map([...pushed, ...departed, ...applied])
+    const touched = new Map([...departed, ...applied])
     // The engine may never have sent what an applied write did to a related row.
     const kin = new Map(
-      Array.from(this.kin ?? [], ([query, it]) => [query, new Map([...it].filter(([key]) => !rows.has(key)))]),
+      Array.from(this.kin ?? [], ([query, it]) => [query, new Map([...it].filter(([key]) => !touched.has(key)))]),
     )
-    return { rows, tables: new Map([...(this.legacy?.tables ?? []), ...this.#tables]), kin }
+    return { rows, tables: new Map([...(this.legacy?.tables ?? []), ...this.#tables]), kin, sortKeys: this.sortKeys }
+  }
+
+  /** The scopes that are known to have a row, or to have had it before a write. */
+  scopesOf(key: RowKey): ReadonlySet<string> {
+    const scopes = this.state.rows.get(key)?.holders.map((holder) => this.#definitions.get(holder)!.scope) ?? []
+    return this.rows.get(key)?.scopes ?? new Set([...scopes, ...(this.#departed.get(key)?.scopes ?? [])])
   }
 
   get(name: string, row: Row): Row | undefined {
@@ -158,11 +181,13 @@ export class Draft {
   }
 
   /** If some query would have to hold the row and does not, it has been deleted or hidden, and no guess may bring it back. */
-  #mayHaveLeft(scope: string, key: RowKey, { after, columns }: GuessedRow): boolean {
+  #mayHaveLeft(scope: string, key: RowKey, guessed: GuessedRow): boolean {
+    const { after, columns } = guessed
     return [...this.#definitions].every(([{ members }, it]) => {
       if (it.scope !== scope || it.grouping) return true
-      if (members.has(key)) return false
-      if (it.parents || !it.filter(after!, columns)) return true
+      // A pin does not say which of the app's conditions the row meets, and the legacy does.
+      if (members.has(key)) return it.isPin
+      if (it.parents || !it.filter(after!, columns) || it.shape.rejects(after!, guessed)) return true
       const precedes = (member: RowKey) => it.order?.(after!, this.state.rows.get(member)!.text, columns) === -1
       return members.size === it.limit && ![...members.keys()].some(precedes)
     })
@@ -179,9 +204,9 @@ export class Draft {
     if (!former) {
       const [held, departed, text] = [this.state.rows.get(key), this.#departed.get(key), this.#baseOf(key)]
       const definitions = held?.holders.map((holder) => this.#definitions.get(holder)!) ?? []
-      const scopes = new Set([...definitions.map(({ scope }) => scope), ...(departed?.scopes ?? [])])
+      const scopes = new Set(this.scopesOf(key))
       const conditions = new Set(definitions.flatMap(({ filter }) => filter.conditions.map((it) => it.text)))
-      const sent = departed?.sent ?? (held && { text: held.text, conditions })
+      const sent = departed?.sent ?? (held && { text: held.text, scopes: new Set(scopes), conditions })
       this.rows.set(key, { ...this.#tableOf(name), before: text, after: text, scopes, sent })
     }
     return this.rows.get(key)!
@@ -195,10 +220,10 @@ export class Draft {
       throw new TypeError(`a guess must give the \`${missing}\` of its ${name} row`)
     if (missing !== undefined || table.primaryKey.length === 0) return
     const relation = [table.schema, table.name].map((part) => `"${part.replace(/[./]/g, "$&$&")}"`).join(".")
-    const parts = table.primaryKey.map((column) =>
-      printed(row[column], columns.get(column), this.parsers)!.replaceAll("/", "//"),
-    )
-    return `${relation}/"${parts.join('"/"')}"`
+    const values = table.primaryKey.map((column) => printed(row[column], columns.get(column), this.parsers)!)
+    const key = `${relation}/"${values.map((value) => value.replaceAll("/", "//")).join('"/"')}"`
+    if (isNeeded) this.used.set(key, { name, values })
+    return key
   }
 
   columnsOf(name: string): Columns {

@@ -18,6 +18,7 @@ import { Draft, type Legacy } from "./draft.js"
 import { prefixOf, tellEarlierTabs } from "./earlier-tabs.js"
 import { Floor } from "./floor.js"
 import { Outbox } from "./outbox.js"
+import { Pins } from "./pins.js"
 import { Placing } from "./placing.js"
 import { Present } from "./present.js"
 import { type Content, type Entry, idOf, isFor, mayBelongTo, ownerOfFloor, type Server } from "./saved.js"
@@ -46,6 +47,7 @@ interface Early {
 export class PendingWrites implements Writes, Overlay {
   revision = 0
   readonly #placing: Placing
+  readonly #pins: Pins
   readonly #records?: Records
   readonly #server: Server
   readonly #outbox: Outbox
@@ -103,6 +105,7 @@ export class PendingWrites implements Writes, Overlay {
     } = parts
     const { store } = parts.options
     this.#placing = new Placing(core.state, results)
+    this.#pins = new Pins(parts)
     this.#records = store && ("load" in store ? store.records : store.device.records)
     this.#server = { engine: `${parts.options.url}`, api: options.url ? fromAnyPage(`${options.url}`) : undefined }
     this.#writers = new Writers(client, parts, options.writers)
@@ -118,6 +121,8 @@ export class PendingWrites implements Writes, Overlay {
     const host: SenderHost = {
       queue: () => this.#queue,
       renew: async (entry) => {
+        this.#draftAhead()
+        if (this.#writers.areLive) await this.#pins.loaded(this.#closed.signal)
         await token.update()
         this.#change()
         await this.#present.findRestlessClaims(entry)
@@ -485,9 +490,15 @@ export class PendingWrites implements Writes, Overlay {
 
   /** Only a draft hands a row on from one write to the next, so there must be one even if the app reads nothing meanwhile. */
   #draftAhead() {
+    if (this.#closed.signal.aborted) return
+    const [guessed, outbox] = [this.#guessed, this.#outbox]
+    if (guessed.length === 0) return this.#pins.clear()
     // One of the queries is that of the writers.
-    const hasQueries = this.#writers.areKnown && this.parts.core.state.results.size > 1
-    if (hasQueries && this.#guessed.length > 1 && !this.#closed.signal.aborted) this.#draft ??= this.#redraft()
+    if (!this.#writers.areKnown || this.parts.core.state.results.size < 2) return
+    this.#pins.isBurst ||= guessed.length > 1
+    if (!this.#pins.isBurst && outbox.isOwn(guessed[0]!)) return
+    this.#draft ??= this.#redraft()
+    this.#pins.update(this.#draft)
   }
 
   #isApplied(entry: Entry): boolean {

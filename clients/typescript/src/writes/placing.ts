@@ -8,7 +8,7 @@ import { type Definition, definitionOf } from "./definition.js"
 import type { Differences, Draft } from "./draft.js"
 import { matches } from "./matching.js"
 import type { Columns } from "./sql.js"
-import { groupColumnsOf, totalsOf } from "./totals.js"
+import { groupColumnsOf, groupOrderOf, totalsOf } from "./totals.js"
 
 type Sources = ReadonlyMap<RowKey, SharedRow | undefined>
 
@@ -32,7 +32,8 @@ export class Placing {
       const columns = definition.grouping
         ? groupColumnsOf(result, definition, draft)
         : new Map(result.saved.columns.map((column) => [column.name, column]))
-      const rows = this.#placed(result, definition, columns, isRaw, confirmed, sources)
+      const order = definition.order && definition.grouping ? groupOrderOf(key, definition, draft) : definition.order
+      const rows = this.#placed(result, { ...definition, order }, columns, isRaw, confirmed, sources)
       this.#lists.set(confirmed, { sources, rows })
     }
     return this.#lists.get(confirmed)!.rows
@@ -103,7 +104,7 @@ export class Placing {
     const lasts = new Map<string | undefined, TextRow>()
     for (const [at, rank] of ranks().entries()) if (rank === limit) lasts.set(windowOf(sources[at]!), sources[at]!.text)
     const placeFor = (text: TextRow) => {
-      // A named shape can have an order of its own, which the client is not told.
+      // A proxy can give a shape an order, which the client is not told.
       if (!order) return !parents && members.values().next().value ? undefined : rows.length
       let [low, high] = [0, rows.length]
       while (low < high) {
@@ -142,16 +143,16 @@ export class Placing {
   }
 }
 
-function differencesOf({ members, saved }: Result, { scope, filter }: Definition, draft: Draft): Differences {
+function differencesOf({ members, saved }: Result, { shape, filter }: Definition, draft: Draft): Differences {
   const differences: Differences = new Map()
   for (const [key, guessed] of draft.rows) {
-    const { table, columns, before, after, scopes } = guessed
+    const { table, columns, before, after } = guessed
     const isMember = members.has(key)
-    if (!isMember && !scopes.has(scope)) continue
     // If the filter seems to reject a row that the engine has sent, the client has misread it.
-    const isUnderstood = !isMember || filter(before!, columns) !== false
+    const isUnderstood = !isMember || (filter(before!, columns) !== false && !shape.rejects(before!, guessed))
     const isWhole = !before || saved.columns.every(({ name }) => after?.[name] !== undefined)
-    if (!after || !isWhole || (isUnderstood && !(matches(filter, after, guessed) ?? isMember))) {
+    const passes = () => shape.has(after, guessed) && (matches(filter, after!, guessed) ?? isMember)
+    if (!after || !isWhole || (isUnderstood && !passes())) {
       if (isMember) differences.set(key, undefined)
     } else if (!isMember || saved.columns.some(({ name }) => before![name] !== after[name])) {
       const text = Object.fromEntries(saved.columns.map(({ name }) => [name, after[name] ?? null]))

@@ -8,7 +8,7 @@ import type { Result, State } from "../state.js"
 import type { Definition } from "./definition.js"
 import type { Differences, Draft, GuessedRow } from "./draft.js"
 import { matches } from "./matching.js"
-import { type Columns, nameIn, split, testOf, tokensOf } from "./sql.js"
+import { type Columns, nameIn, type Order, split, testOf, tokensOf } from "./sql.js"
 
 /** A row that is added to a group, or taken from it. */
 type Term = [row: TextRow, sign: number, columns: Columns]
@@ -60,10 +60,22 @@ export function groupColumnsOf({ saved }: Result, { name }: Definition, draft: D
   return new Map(columns.map((column) => [column.name, column]))
 }
 
+/** Groups that the client cannot compare, such as an enum's, are in the order in which the engine has had them. */
+export function groupOrderOf(query: QueryKey, { order, primaryKey }: Definition, draft: Draft): Order {
+  const sortKeyOf = (row: TextRow) =>
+    draft.sortKeys.get(query)?.get(`${query} ${JSON.stringify(primaryKey.map((name) => row[name]))}`)
+  return (first, second, columns) => {
+    const [a, b] = [sortKeyOf(first), sortKeyOf(second)]
+    // Sort keys can be compared only if they are the same up to the dot.
+    if (a && b && a.split(".")[0] === b.split(".")[0]) return Number(a > b) - Number(a < b)
+    return order?.(first, second, columns)
+  }
+}
+
 /** Those of the rows that an aggregate would have to count, in groups that are too small to have them all. */
 export function uncounted(
   query: QueryKey,
-  { scope, filter, primaryKey, grouping, limit }: Definition,
+  { shape, filter, primaryKey, grouping, limit }: Definition,
   rows: ReadonlyMap<RowKey, GuessedRow>,
   state: State,
 ): RowKey[] {
@@ -74,7 +86,7 @@ export function uncounted(
   for (const [key, guessed] of rows) {
     const row = guessed.after!
     const isPlain = (it: Column) => row[it.name] === null || (it.name in row && isOnlySpelling(row[it.name]!, it))
-    if (!guessed.scopes.has(scope) || !matches(filter, row, guessed) || !grouped.every(isPlain)) continue
+    if (!shape.has(row, guessed) || !matches(filter, row, guessed) || !grouped.every(isPlain)) continue
     const group = `${query} ${JSON.stringify(primaryKey.map((name) => row[name]))}`
     if (!groups.get(group)?.push(key)) groups.set(group, [key])
   }
@@ -92,7 +104,7 @@ function termsOf(
   draft: Draft,
   state: State,
 ): Map<string, Term[]> {
-  const [{ members, saved }, { scope, filter, primaryKey, order }] = [result, definition]
+  const [{ members, saved }, { shape, filter, primaryKey }] = [result, definition]
   const groupOf = (row: TextRow) => JSON.stringify(primaryKey.map((name) => row[name]))
   const grouped = saved.columns.filter(({ aggregate }) => aggregate === "group")
   const known = new Map(Array.from(members.keys(), (key) => [key.slice(query.length + 1), state.rows.get(key)!.text]))
@@ -103,18 +115,18 @@ function termsOf(
       grouped.every((column) => row[column.name] === null || isOnlySpelling(row[column.name]!, column)))
   let moves: [group: string, term: Term][][] = []
   for (const guessed of draft.rows.values()) {
-    const { before, after, columns, scopes } = guessed
+    const { before, after, columns } = guessed
     const terms = [
       [before, -1, columns],
       [after, 1, columns],
-    ].filter(([row]) => row) as Term[]
+    ].filter(([row]) => shape.has(row as TextRow | undefined, guessed)) as Term[]
     const passes = ([row]: Term) => matches(filter, row, guessed)
-    if (!scopes.has(scope) || terms.some((term) => passes(term) === undefined)) continue
+    if (terms.some((term) => passes(term) === undefined)) continue
     const counted = terms.filter(passes)
     if (counted.every(([row]) => hasGroup(row))) moves.push(counted.map((term) => [groupOf(term[0]), term]))
   }
   // A new group needs a place among those that stay. The rows of one that has none stay where they were, as may their groups.
-  const ordered = groupColumnsOf(result, definition, draft)
+  const [ordered, order] = [groupColumnsOf(result, definition, draft), groupOrderOf(query, definition, draft)]
   for (;;) {
     const [groups, shown] = [new Map<string, Term[]>(), new Map(known)]
     for (const [group, term] of moves.flat()) if (!groups.get(group)?.push(term)) groups.set(group, [term])
@@ -123,7 +135,7 @@ function termsOf(
       else if (!known.has(group)) shown.set(group, terms[0]![0])
     }
     const rows = [...shown.values()]
-    const hasPlace = (row: TextRow) => rows.every((it) => it === row || order?.(it, row, ordered) !== undefined)
+    const hasPlace = (row: TextRow) => rows.every((it) => it === row || order(it, row, ordered) !== undefined)
     const [lost] = [...shown].reverse().find(([group, row]) => !known.has(group) && !hasPlace(row)) ?? []
     if (lost === undefined) return groups
     moves = moves.filter((move) => move.every(([group]) => group !== lost))

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises"
 import pg from "pg"
 import WebSocket from "ws"
 import { deviceStore } from "../../src/device.js"
-import { createClient, type Row, type TableQuery } from "../../src/index.js"
+import { type ClientOptions, createClient, type Row, type TableQuery } from "../../src/index.js"
 import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
 import { createWrites } from "../../src/writes.js"
 import { knownIssue, seeded } from "../helpers.js"
@@ -322,7 +322,7 @@ test("a row that one write takes out of every query is still guessed by the next
   }
 })
 
-knownIssue("a row that one write has moved out and the next moves back outlasts a reload", /vanished/, async (t) => {
+test("a row that one write has moved out and the next moves back outlasts a reload", async (t) => {
   await source.query("CREATE TABLE errands (id int PRIMARY KEY, stage int); INSERT INTO errands VALUES (1, 0)")
   const [records, send] = [new MemoryRecords(), sendTo(handlers)]
   async function visit() {
@@ -348,7 +348,7 @@ knownIssue("a row that one write has moved out and the next moves back outlasts 
   assert.deepEqual(query.rows, before, "the row has vanished")
 })
 
-knownIssue("an undo does not show a row that was deleted after it left every query", /deleted row/, async (t) => {
+test("an undo does not show a row that was deleted after it left every query", async (t) => {
   await source.query("CREATE TABLE duties (id int PRIMARY KEY, stage int); INSERT INTO duties VALUES (1, 0), (2, 0)")
   const [own, send] = [createClient({ url, secret, token: token("ada"), WebSocket }), sendTo(handlers)]
   t.after(() => own.close())
@@ -367,8 +367,13 @@ knownIssue("an undo does not show a row that was deleted after it left every que
 })
 
 /** A client of whose writes only the first gets through. */
-async function withOneWrite(t: TestContext, table: string, narrowings: Omit<TableQuery, "table">[]) {
-  const [own, send] = [createClient({ url, secret, token: token("ada"), WebSocket }), sendTo(handlers)]
+async function withOneWrite(
+  t: TestContext,
+  table: string,
+  narrowings: Omit<TableQuery, "table">[],
+  options?: Partial<ClientOptions>,
+) {
+  const [own, send] = [createClient({ url, secret, token: token("ada"), WebSocket, ...options }), sendTo(handlers)]
   t.after(() => own.close())
   const held = createWrites(own, {
     send: (write, context) => (write.number > 1 ? Promise.reject(new Error("down")) : send(write, context)),
@@ -376,7 +381,11 @@ async function withOneWrite(t: TestContext, table: string, narrowings: Omit<Tabl
   })
   const queries = narrowings.map((narrowing) => own.query({ table, ...narrowing }))
   await Promise.all(queries.map(({ ready }) => ready))
-  return { queries, update: (...rows: Row[]) => rows.map((row) => held.run("update", { table, row }))[0]!.confirmed }
+  return {
+    own,
+    queries,
+    update: (...rows: Row[]) => rows.map((row) => held.run("update", { table, row }))[0]!.confirmed,
+  }
 }
 
 test("an undo shows its row although nothing read the query before", async (t) => {
@@ -386,7 +395,7 @@ test("an undo shows its row although nothing read the query before", async (t) =
   assert.equal(queries[0]!.rows.length, 1, "the row has vanished")
 })
 
-knownIssue("a row that one write pushes out of a window is still guessed by the next", /lost its guess/, async (t) => {
+test("a row that one write pushes out of a window is still guessed by the next", async (t) => {
   await source.query(
     "CREATE TABLE ranks (id int PRIMARY KEY, n int, stage int); INSERT INTO ranks VALUES (1, 5, 0), (2, 9, 2)",
   )
@@ -398,7 +407,7 @@ knownIssue("a row that one write pushes out of a window is still guessed by the 
   assert.equal(queries[1]!.rows.length, 1, "the row has lost its guess")
 })
 
-knownIssue("a group of an enum that one write empties and the next refills stays", /went back/, async (t) => {
+test("a group of an enum that one write empties and the next refills stays", async (t) => {
   await source.query(
     "CREATE TABLE faces (id int PRIMARY KEY, mood mood); INSERT INTO faces VALUES (1, 'glad'), (2, 'cross')",
   )
@@ -408,6 +417,50 @@ knownIssue("a group of an enum that one write empties and the next refills stays
   assert.equal(look(), "1 glad,1 cross")
   await confirmed
   assert.equal(look(), "1 glad,1 cross", "the count went back")
+})
+
+test("a row that is pushed out of a window by a write that is under way keeps the next write's guess", async (t) => {
+  await source.query("CREATE TABLE places (LIKE ranks INCLUDING ALL); INSERT INTO places VALUES (1, 5, 0), (2, 9, 2)")
+  const { own, queries, update } = await withOneWrite(
+    t,
+    "places",
+    [{ orderBy: "n", limit: 1 }, { where: "stage = 1" }, { where: "stage = 2" }],
+    {
+      transport: "sse",
+      fetch: (url, init) => (url.includes("pin") ? gate : Promise.resolve()).then(() => fetch(url, init)),
+    },
+  )
+  let pass = () => {}
+  const gate = new Promise<void>((resolve) => (pass = resolve))
+  // The row's own query does not load, which must not keep the first write from being sent.
+  await update({ id: 2, n: 1 }, { id: 1, stage: 1 })
+  assert.deepEqual([queries[1]!.rows.length, own.state().queries.size], [1, 4])
+  await source.query("DELETE FROM places WHERE id = 1")
+  pass()
+  await until("the deleted row has gone", () => queries[1]!.rows.length === 0)
+})
+
+test("a backlog of writes holds its rows with few queries, and a lone write with none", async (t) => {
+  await source.query(`CREATE TABLE seats ("a ""row""" text, id int, stage int, PRIMARY KEY (id, "a ""row"""));
+    INSERT INTO seats SELECT '{"x/' || n % 2, n, 0 FROM generate_series(1, 600) n`)
+  const own = createClient({ url, secret, token: token("ada"), WebSocket })
+  t.after(() => own.close())
+  const held = createWrites(own, {
+    send: sendTo({ move: (it, { id, stage }) => it.query("UPDATE seats SET stage = $2 WHERE id = $1", [id, stage]) }),
+    guesses: { move: (tables, row: Row) => tables.update("seats", { ...row, 'a "row"': `{"x/${Number(row.id) % 2}` }) },
+  })
+  const list = own.query({ table: "seats", where: "stage = 0" })
+  await Promise.all([list.ready, until("it has the writers", () => own.state().queries.size === 2)])
+  const [opened, sizes] = [new Set<string>(), new Set<number>()]
+  own.onDelta(({ queries }) => queries.forEach((query, key) => void (query && key.includes("pin") && opened.add(key))))
+  await held.run("move", { id: 1, stage: 0 }).confirmed
+  assert.equal(opened.size, 0)
+  const ids = Array.from({ length: 150 }, (_, at) => at + 1)
+  const made = [1, 0].flatMap((stage) => ids.map((id) => held.run("move", { id, stage })))
+  list.subscribe(({ rows }) => sizes.add(rows.length))
+  await Promise.all(made.map(({ confirmed }) => confirmed))
+  await until("only the app's queries are left", () => own.state().queries.size === 2)
+  assert.deepEqual([[...sizes], opened.size > 1 && opened.size <= 8], [[600], true])
 })
 
 test("a value is never taken for another because of how it is spelt", async () => {
