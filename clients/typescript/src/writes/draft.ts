@@ -188,6 +188,8 @@ export class Draft {
       // A pin does not say which of the app's conditions the row meets, and the legacy does.
       if (members.has(key)) return it.isPin
       if (it.parents || !it.filter(after!, columns) || it.shape.rejects(after!, guessed)) return true
+      // Without a pin, nothing would tell of the deletion of a row that has left a window.
+      if (!it.source) return false
       const precedes = (member: RowKey) => it.order?.(after!, this.state.rows.get(member)!.text, columns) === -1
       return members.size === it.limit && ![...members.keys()].some(precedes)
     })

@@ -170,7 +170,7 @@ for (const [name, shape, row] of [
   ["filter", "board", { id: 1, board: 2 }],
   ["order", "first_cards", { id: 1, title: "z" }],
 ] as const) {
-  knownIssue(`a guess heeds its named shape's own ${name}`, /the guess showed/, async (t) => {
+  test(`a guess heeds its named shape's own ${name}`, async (t) => {
     await source.query("INSERT INTO cards VALUES (2, 1, 'p') ON CONFLICT DO NOTHING")
     const query = client.query(shape, shape === "board" ? { params: { board: 1 } } : {})
     t.after(() => query.close())
@@ -181,6 +181,70 @@ for (const [name, shape, row] of [
     assert.equal(guessed, look(), `the guess showed ${guessed}, and the result is ${look()}`)
   })
 }
+
+test("a named shape's rule moves guessed rows between its queries, and has nothing that its user may not know", async (t) => {
+  await source.query(`
+    CREATE TABLE chits (id int PRIMARY KEY, desk int, state text, is_done bool, title text, hidden_flag bool);
+    INSERT INTO chits SELECT n, 1, 'open_sesame', false, '', false FROM generate_series(1, 4) n`)
+  for (const transport of ["websocket", "sse"] as const) {
+    const own = createClient({ url, token: token("ada"), WebSocket, transport })
+    t.after(() => own.close())
+    const send = sendTo({
+      update: (database, { id, ...cells }) =>
+        database.query(`UPDATE chits SET ${Object.keys(cells)} = $2 WHERE id = $1`, [id, ...Object.values(cells)]),
+    })
+    const held = createWrites(own, {
+      async send(write, context) {
+        await until("the earlier ones are confirmed", () => held.pending.length + write.number <= total + 1)
+        return send(write, context)
+      },
+      guesses: { update: (tables, row: Row) => tables.update("chits", row) },
+    })
+    const queries = [1, 2].flatMap((desk) =>
+      [{ orderBy: "id", limit: 9 }, { select: { n: "count(*)" } }].map((it) =>
+        own.query("chits", { params: { desk }, ...it }),
+      ),
+    )
+    await Promise.all(queries.map(({ ready }) => ready))
+    assert.doesNotMatch(JSON.stringify([...own.state().queries]), /hidden|sesame|forbidden|members/)
+    const look = () => queries.map(({ rows }) => rows.map(({ id, n }) => id ?? n).join("")).join(" ")
+    let total = 0
+    async function update(...rows: Row[]) {
+      total += rows.length
+      const made = rows.map((row) => held.run("update", row))
+      const seen = [look()]
+      for (const { confirmed } of made) seen.push(await confirmed.then(look))
+      return [...new Set(seen)]
+    }
+    for (const [away, back] of [
+      [{ desk: 2 }, { desk: 1 }],
+      [{ is_done: true }, { is_done: false }],
+      [{ is_done: null }, { is_done: false }],
+      [{ state: "shut" }, { state: "open_sesame" }],
+    ] as const) {
+      assert.deepEqual(await update({ id: 2, ...away }, { id: 2, ...back }), ["1234 4  0"])
+      assert.deepEqual(await update({ id: 3, ...away }), ["desk" in away ? "124 3 3 1" : "124 3  0"])
+      await update({ id: 3, ...back })
+    }
+    // Only the engine knows that constant.
+    assert.deepEqual(await update({ id: 4, title: "forbidden" }), ["1234 4  0", "123 3  0"])
+    await update({ id: 4, title: "" })
+  }
+})
+
+test("a related row that a guess takes out of its own shape leaves its parent", async (t) => {
+  await source.query(
+    "INSERT INTO issues VALUES (5, 1, 'ada', 5); INSERT INTO comments VALUES (5, 5, 'ben', false), (6, 5, 'ada', false)",
+  )
+  const query = client.query("issues", { where: "id = 5", include: { comments: true } })
+  t.after(() => query.close())
+  await query.ready
+  const look = () => (query.rows[0]!.comments as Row[]).map(({ id }) => id)
+  const made = [5, 6].map((id) => writes.run("update", { table: "comments", row: { id, is_draft: true } }))
+  assert.deepEqual(look(), [6])
+  await Promise.all(made.map(({ confirmed }) => confirmed))
+  assert.deepEqual(look(), [6])
+})
 
 /** Gives the rows of some queries before an update, while it is pending, and once it is confirmed. */
 async function aroundUpdate(table: string, narrowings: Omit<TableQuery, "table">[], row: Row): Promise<string[]> {

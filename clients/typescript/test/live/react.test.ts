@@ -184,7 +184,9 @@ test("a page that a server has rendered hydrates, and then fetches only what it 
   }
 })
 
-const opened = (client: Client) => (client as LiveClient).parts().open().size
+/** Hidden queries that hold guessed rows do not count. */
+const opened = (client: Client) =>
+  [...(client as LiveClient).parts().open().keys()].filter((key) => !key.includes("pin")).length
 
 /** Hydrates a page that was rendered for the first user. `drawn` gets the status and the rows of each render. */
 async function hydrate(t: TestContext, options?: Partial<ClientOptions>, alter = (text: string) => text) {

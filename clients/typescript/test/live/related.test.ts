@@ -102,7 +102,10 @@ test("a relation that cannot be served is refused with what to change", async (t
   assert.throws(() => client.query("issues", { include: { comments: { limt: 3 } as object } }), /no option `limt`/)
   const subset = new URLSearchParams({ include: '{"assignee":{}}', subset__where: "id = 1", offset: "-1" })
   const headers = { authorization: `Bearer ${token("1")}` }
-  assert.match(await (await fetch(`${setting.url}/v1/shapes/issues?${subset}`, { headers })).text(), /subsets are not supported/)
+  assert.match(
+    await (await fetch(`${setting.url}/v1/shapes/issues?${subset}`, { headers })).text(),
+    /subsets are not supported/,
+  )
   // Comment 14 is somebody else's draft, on an issue that this user sees.
   await client.query("issues", { include: { comments: { where: "1 / (id - 14) < 9" } } }).ready
 })

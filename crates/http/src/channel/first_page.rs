@@ -63,7 +63,7 @@ impl FirstPage {
             };
             let (handle, offset) =
                 (sealed(holder, handle, at), Offset::Through(at).text(subscription.witness(at).await?));
-            let frame = NodeFrame::page(self.id, (handle, &offset), subscription.plan(), &messages);
+            let frame = NodeFrame::page(self.id, (handle, &offset), (shape, subscription.plan()), &messages);
             Ok(Some((frame, Admitted::new(subscription, shape, handle, at).await?)))
         };
         let (frame, admitted) =

@@ -9,12 +9,12 @@ use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use sv_model::Position;
-use sv_query::Plan;
+use sv_query::{Plan, Shape};
 use sv_serve::{Checkpoint, Handle, PerPlan, Refusal, Resumption, ShapeId};
 
 use crate::stream::handle;
 use crate::stream::offset::{self, Offset};
-use crate::stream::schema::schema;
+use crate::stream::schema::{schema, with_rule};
 use crate::stream::text::Text;
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;
@@ -192,11 +192,11 @@ impl NodeFrame {
     pub fn page(
         id: ShapeId,
         (handle, offset): (Handle, &str),
-        plan: &Arc<Plan>,
+        (shape, plan): (&Shape, &Arc<Plan>),
         messages: &[u8],
     ) -> NodeFrame {
         static SCHEMAS: PerPlan<Arc<str>> = PerPlan::new(|plan| schema(plan, true).into());
-        let (handle, schema) = (handle::text(handle), SCHEMAS.get(plan));
+        let (handle, schema) = (handle::text(handle), with_rule(&SCHEMAS.get(plan), shape, plan));
         let start =
             format!(r#"{{"type":"page","id":{id},"handle":"{handle}","offset":"{offset}","schema":{schema}"#);
         NodeFrame::Text([start.as_bytes(), br#","messages":"#, messages, b"}"].concat())

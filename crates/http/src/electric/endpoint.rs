@@ -127,7 +127,7 @@ impl ShapeRequest {
         let ShapeRequest { shape, continuation, preferences, grant, .. } = self;
         let (grant, config) = (grant.as_ref(), &shapes.admission.gate.config);
         let reply = shapes.serve.replanning(|| shapes.answer(shape, continuation, grant)).await?;
-        Ok(reply.into_response(continuation, preferences, config))
+        Ok(reply.into_response(shape, continuation, preferences, config))
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hyper::StatusCode;
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use sv_model::Witness;
-use sv_query::Plan;
+use sv_query::{Plan, Shape};
 use sv_serve::Handle;
 
 use crate::config::Config;
@@ -17,7 +17,7 @@ use crate::electric::request::{Continuation, Mode};
 use crate::stream::cursor;
 use crate::stream::handle;
 use crate::stream::offset::Offset;
-use crate::stream::schema::schema;
+use crate::stream::schema::{schema, with_rule};
 use crate::transport::body::Body;
 use crate::transport::response::{HANDLE, JSON, NO_STORE, Response, mark_as_events, value};
 
@@ -88,6 +88,7 @@ pub struct Reply {
 impl Reply {
     pub fn into_response(
         mut self,
+        shape: &Shape,
         continuation: &Continuation,
         preferences: &Preferences,
         config: &Config,
@@ -107,6 +108,7 @@ impl Reply {
         if continuation.mode == Mode::CatchUp {
             let tag = self.tag(continuation);
             let schema = schema(&self.plan, continuation.offset == Offset::Start);
+            let schema = with_rule(&schema, shape, &self.plan);
             let ticket = preferences.ticket_in_body.as_ref().map(|it| format!(r#""ticket":"{it}","#));
             if ticket.is_some() || preferences.schema_in_body && schema.len() > MAX_SHORT_SCHEMA_BYTES {
                 let start = format!(r#"{{{}"schema":{schema},"body":"#, ticket.unwrap_or_default());

@@ -8,6 +8,7 @@ pub mod handle;
 pub mod lift;
 pub mod message;
 pub mod offset;
+mod rule;
 mod runs;
 pub mod schema;
 pub mod text;

@@ -2,9 +2,10 @@
 
 use serde_json::{Map, Value, json};
 use sv_model::{Column, Type, TypeKind};
-use sv_query::{Aggregate, AggregateFunction, Link, Plan, RelationPlan};
+use sv_query::{Aggregate, AggregateFunction, Link, Plan, RelationPlan, Shape};
 
 use crate::stream::message::sent_columns;
+use crate::stream::rule::rule;
 
 /// Clients throw an error on a null in a `not_null` column, even inside an array, so arrays never get that
 /// flag. A client that is not `at_head` may still be sent rows from before the constraint was added, so it gets
@@ -38,6 +39,14 @@ pub fn schema(plan: &Plan, at_head: bool) -> String {
         columns.insert(column.name.clone(), attributes);
     }
     ascii(&Value::Object(columns).to_string())
+}
+
+/// Adds a named shape's [`rule`] to the last column of its schema. Electric's client takes any other key for a column.
+pub fn with_rule(schema: &str, shape: &Shape, plan: &Plan) -> String {
+    match rule(shape, plan).zip(schema.strip_suffix("}}")) {
+        Some((rule, open)) => format!(r#"{open},"rule":{}}}}}"#, ascii(&rule.to_string())),
+        None => schema.into(),
+    }
 }
 
 /// Tells a client how far it may order text by itself. Headers are limited in size, so the commonest defaults, English
