@@ -309,7 +309,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A standby that had been taken out of the URL took production's log](formerly-listed-standby-takes-over-the-log.md)
 - [Repeats of a write could fill the API's pool](frozen-api-fills-the-pool.md)
 - [The promotion of a standby with no free connection went unnoticed](full-standbys-promotion-goes-unnoticed.md)
-- [A guess ignores its named shape's own filter and order](guess-ignores-its-named-shapes-filter-and-order.md)
+- [A guess ignored its named shape's own filter and order](guess-ignores-its-named-shapes-filter-and-order.md)
 - [A guess shifted a local time](guess-shifts-a-local-time.md)
 - [A handler's own COMMIT ended the write's transaction](handlers-commit-ends-the-writes-transaction.md)
 - [A handler's error was misjudged](handlers-error-is-misjudged.md)
@@ -353,12 +353,12 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A PGlite store of `e2cbe868` was trusted once](pglite-store-of-e2cbe868-is-trusted-once.md)
 - [A physical copy brought its shapes along](physical-copy-brings-its-shapes-along.md)
 - [A client that polls without `live` was sent net changes long after its first sync](poller-is-sent-net-changes-long-after-its-first-sync.md)
-- [A row that is pushed out of a window loses its later guess](pushed-out-row-loses-its-guess.md)
+- [A row that was pushed out of a window lost its later guess](pushed-out-row-loses-its-guess.md)
 - [React showed a ready and empty list](react-shows-a-ready-and-empty-list.md)
 - [A ready join lacked its partners](ready-join-lacks-its-partners.md)
 - [In a large catalog, a plain `REINDEX` made clients refetch](rebuild-in-a-large-catalog-makes-clients-refetch.md)
 - [A browser could not read why it must refetch](refetch-reason-is-hidden-from-browsers.md)
-- [A count by an enum goes back between two confirmations](refilled-group-of-an-enum-flickers.md)
+- [A count by an enum went back between two confirmations](refilled-group-of-an-enum-flickers.md)
 - [An effect was not told that its join had been refused](refused-join-tells-no-effect.md)
 - [An outbox of format 1 waited for a token with no issuer](released-outbox-is-not-delivered.md)
 - [A write of `e2cbe868` went with any token that is no JWT](released-write-goes-with-any-opaque-token.md)

@@ -24,4 +24,4 @@ In `clients/typescript/test/live/guesses.test.ts`: the end of "a row that one wr
 
 ## Second reading
 
-Another model added an expected failure for the limit: "an undo does not show a row that was deleted after it left every query".
+Another model added an expected failure for the limit: "an undo does not show a row that was deleted after it left every query". It passes since [a hidden query holds such rows](pushed-out-row-loses-its-guess.md#fix).

@@ -24,4 +24,4 @@ Drafts are made when rows are read, so the row also vanishes if nothing has read
 
 ## Tests
 
-In `clients/typescript/test/live/guesses.test.ts`: "a row that one write takes out of every query is still guessed by the next, unless it is gone". The expected failure after it has the reload.
+In `clients/typescript/test/live/guesses.test.ts`: "a row that one write takes out of every query is still guessed by the next, unless it is gone". The test after it has the reload, and passes since [a hidden query holds such rows](pushed-out-row-loses-its-guess.md#fix).
