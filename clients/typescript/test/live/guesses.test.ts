@@ -5,6 +5,7 @@ import { after, type TestContext, test } from "node:test"
 import { setTimeout as sleep } from "node:timers/promises"
 import pg from "pg"
 import WebSocket from "ws"
+import type { LiveClient } from "../../src/client.js"
 import { deviceStore } from "../../src/device.js"
 import { type ClientOptions, createClient, type Row, type TableQuery } from "../../src/index.js"
 import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
@@ -525,6 +526,59 @@ test("a backlog of writes holds its rows with few queries, and a lone write with
   await Promise.all(made.map(({ confirmed }) => confirmed))
   await until("only the app's queries are left", () => own.state().queries.size === 2)
   assert.deepEqual([[...sizes], opened.size > 1 && opened.size <= 8], [[600], true])
+})
+
+test("bursts of random writes show one result from their guesses to their last confirmation", async (t) => {
+  await source.query(`CREATE TABLE pegs (id int PRIMARY KEY, n int, stage int);
+    INSERT INTO pegs SELECT id, id, id % 3 FROM generate_series(1, 12) id`)
+  const random = seeded(Number(process.env.SEED ?? 1))
+  const own = createClient({ url, secret, token: token("ada"), WebSocket })
+  t.after(() => own.close())
+  const held = createWrites(own, {
+    send: sendTo(handlers),
+    guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
+  })
+  const [window, ...queries] = [
+    { orderBy: "n", limit: 3 },
+    { where: "stage = 0", orderBy: "id", limit: 20 },
+    { where: "stage = 1 AND n < 8", orderBy: "n", limit: 20 },
+    { where: "n < 10", groupBy: ["stage"], select: { all: "count(*)", sum: "sum(n)" } },
+  ].map((narrowing) => own.query({ table: "pegs", ...narrowing }))
+  await Promise.all([window!, ...queries].map(({ ready }) => ready))
+  const look = () => queries.map(({ rows }) => rows.map((row) => Object.values(row).join(" ")).join()).join(" | ")
+  const seen = new Set<string>()
+  for (const query of queries) query.subscribe(() => seen.add(look()))
+  for (let round = 0; round < 60; round++) {
+    const ids = [window!, queries[0]!, queries[1]!].flatMap(({ rows }) => rows.map(({ id }) => id))
+    const chosen = [0, 1].map(() => ids[random(ids.length)])
+    const rows = Array.from({ length: 2 + random(3) }, () => ({
+      id: chosen[random(2)],
+      ...(random(2) ? { stage: random(3) } : { n: random(13) }),
+    }))
+    const made = rows.map((row) => held.run("update", { table: "pegs", row }).confirmed)
+    seen.clear()
+    seen.add(look())
+    await Promise.all(made)
+    assert.deepEqual([rows, [...seen]], [rows, [look()]])
+  }
+})
+
+test("a page that is loaded offline keeps the saved query that holds a guessed row", async (t) => {
+  await source.query("CREATE TABLE parcels (id int PRIMARY KEY, stage int); INSERT INTO parcels VALUES (1, 0), (2, 0)")
+  const records = new MemoryRecords()
+  const first = await withOneWrite(t, "parcels", [{ where: "stage = 0" }], { store: deviceStore(records) })
+  await first.update({ id: 1, stage: 1 }, { id: 2, stage: 0 }, { id: 1, stage: 0 })
+  await first.own.saved()
+  await first.own.close()
+  const fetch = () => Promise.reject(new TypeError("offline"))
+  const next = await withOneWrite(t, "parcels", [{ where: "stage = 0" }], {
+    store: deviceStore(records),
+    transport: "sse",
+    fetch,
+  })
+  const { core, open } = (next.own as LiveClient).parts()
+  await until("it has opened every saved query", () => [...core.state.results.keys()].every((key) => open().has(key)))
+  assert.deepEqual([next.queries[0]!.rows.length, open().size], [2, 3])
 })
 
 test("a value is never taken for another because of how it is spelt", async () => {
