@@ -1,10 +1,11 @@
 //! The engine as it was at an earlier commit, built from the repository's history.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use serde_json::Value;
 
 use crate::install::cached;
 use crate::process::run;
@@ -16,6 +17,12 @@ use crate::process::run;
 /// built with other settings, which gives their files other hashes.
 pub fn earlier_engine(commit: &str) -> Result<PathBuf> {
     let folder = cached(&format!("sharedview-{commit}"), |folder| {
+        let test = std::env::current_exe()?;
+        let target = test.ancestors().nth(3).context("a test runs from TARGET/PROFILE/deps")?;
+        // Two commits have the same files there, so one is unpacked only once the other is built and copied.
+        let lock = File::create(target.join("earlier.lock"))?;
+        lock.lock()?;
+
         let (source, archive) = (folder.join("source"), folder.join("source.tar"));
         let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
         run(Command::new("git").args(["archive", commit, "--output"]).arg(&archive).current_dir(repository))
@@ -27,13 +34,15 @@ pub fn earlier_engine(commit: &str) -> Result<PathBuf> {
         let example = "\n[[example]]\nname = \"earlier\"\npath = \"src/main.rs\"\n";
         fs::write(&manifest, fs::read_to_string(&manifest)? + example)?;
 
-        let test = std::env::current_exe()?;
-        let target = test.ancestors().nth(3).context("a test runs from TARGET/PROFILE/deps")?;
+        // Other tests are running, so the compiler gets only the cores that they leave.
+        let mut cargo = Command::new("nice");
+        cargo.arg(env!("CARGO"));
         // `--workspace` gives the libraries the features that they have in `make test`.
-        let mut cargo = Command::new(env!("CARGO"));
         cargo.args(["build", "--locked", "--workspace", "--example", "earlier", "--target-dir"]).arg(target);
-        for setting in ["codegen-units=64", "debug=false", "incremental=false"] {
-            cargo.args(["--config", &format!("profile.dev.{setting}")]);
+        for package in own_packages(&source)? {
+            for setting in ["codegen-units=64", "debug=false", "incremental=false"] {
+                cargo.args(["--config", &format!("profile.dev.package.{package}.{setting}")]);
+            }
         }
         run(cargo.current_dir(&source))?;
         fs::copy(target.join("debug/examples/earlier"), folder.join("sharedview"))?;
@@ -41,4 +50,13 @@ pub fn earlier_engine(commit: &str) -> Result<PathBuf> {
         Ok(fs::remove_dir_all(source)?)
     })?;
     Ok(folder.join("sharedview"))
+}
+
+/// The workspace's own packages. A setting for the whole profile would have the libraries built again too.
+fn own_packages(source: &Path) -> Result<Vec<String>> {
+    let metadata = ["metadata", "--no-deps", "--format-version", "1"];
+    let metadata: Value =
+        serde_json::from_str(&run(Command::new(env!("CARGO")).args(metadata).current_dir(source))?)?;
+    let packages = metadata["packages"].as_array().context("Cargo lists no packages")?;
+    Ok(packages.iter().filter_map(|package| package["name"].as_str()).map(String::from).collect())
 }

@@ -30,6 +30,9 @@ struct Options {
     folder: PathBuf,
     /// Run only the scripts whose names contain one of these.
     only: Vec<String>,
+    /// Run the scripts that measure time or memory, in place of the others.
+    #[arg(long)]
+    timed: bool,
 }
 
 struct Script {
@@ -181,19 +184,23 @@ impl Bench {
 }
 
 fn main() -> Result<()> {
-    let Options { folder, only } = Options::parse();
+    let Options { folder, only, timed } = Options::parse();
     let expected: Map<String, Value> = serde_json::from_slice(&fs::read(folder.join("expected.json"))?)?;
     let mut by_cores = BTreeMap::<u64, VecDeque<Script>>::new();
     for (name, entry) in expected {
         let says = entry["says"].as_str().with_context(|| format!("{name} has no `says`"))?.to_owned();
         let if_busy = entry["if_busy"].as_str().map(String::from);
         let (is_timed, needs_namespaces) = (entry["timed"] == true, entry["root"] == true);
-        if only.is_empty() || only.iter().any(|part| name.contains(part)) {
+        if is_timed == timed && (only.is_empty() || only.iter().any(|part| name.contains(part))) {
             let queue = by_cores.entry(entry["cores"].as_u64().unwrap_or(CORES)).or_default();
             queue.push_back(Script { name, says, is_timed, if_busy, needs_namespaces });
         }
     }
-    ensure!(only.is_empty() || !by_cores.is_empty(), "no script has such a name");
+    ensure!(
+        only.is_empty() || !by_cores.is_empty(),
+        "no {} script has such a name",
+        if timed { "timed" } else { "untimed" }
+    );
     let bench = Bench::new(&folder)?;
     let mut verdicts = Vec::new();
     for (cores, scripts) in by_cores {
