@@ -13,3 +13,20 @@ No server can close this while clients wait for 32-bit ids, as the manual tells 
 ## What was tried
 
 A build that sends no `snapshot-end` passes this script. It fails both tests in `protocol/snapshots.rs`, since a write that is already in a first sync is then never confirmed, and that is plain use. An id that the page has seen in `txids` would also still be confirmed early once Postgres used it again. So it was not kept.
+
+## Proof that no fix exists
+
+This covers [the restore](await-txid-confirms-unwritten-rows-after-a-restore.md) too.
+
+1. `awaitTxId(x)` resolves at once if the collection has ever been sent `x` in `txids`, or a `snapshot-end` whose `xmin` is above `x`. It makes no request, and no message makes it forget.
+2. To confirm a write with the id `x`, a node must send one of those two.
+3. Postgres later gives the same 32-bit id to another transaction, after a wraparound, or after a restore that nobody could foresee at step 2.
+4. The page then resolves for that transaction before it commits, and the node has no part in it. So a node either confirms no write at all, or some confirmation can go wrong.
+
+A model checked this as a sceptic at `4bf6f264`, and considered three ways out.
+
+- **Use up the old ids after a restore.** The application can write before the engine connects, and the engine's record of the highest id may have been restored too. It also does nothing for a wraparound.
+- **End the stream with an error before an id returns.** Step 1 does not look at the stream.
+- **Send 64-bit ids.** Electric's documents tell applications to wait for the 32-bit id, which would then count as visible after the first wraparound, or never arrive. A restore reuses 64-bit ids too.
+
+The fix belongs in the library: forget the ids at a refetch, and compare them modulo 2³². Our own client waits for a position, and has no such fault.

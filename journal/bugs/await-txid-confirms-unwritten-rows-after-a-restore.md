@@ -13,3 +13,5 @@ No server can close this while clients wait for 32-bit ids, as the manual tells 
 ## What was tried
 
 A build that sends no `snapshot-end` passes this script. It fails both tests in `protocol/snapshots.rs`, since a write that is already in a first sync is then never confirmed, and that is plain use. An id that the page has seen in `txids` would also still be confirmed early once Postgres used it again. So it was not kept.
+
+[The proof that no fix exists](await-txid-confirms-everything-after-a-wraparound.md#proof-that-no-fix-exists) covers both cases.

@@ -51,3 +51,13 @@ Format: an envelope has the optional field `server`, and there is a new call, `C
 It survived a reading of the lease under an idle log, a paused leader and a full JetStream, each of which renews it. A later reading of [the seconds of the lease](#the-seconds-of-the-lease) found no wrong answer there. Nothing was changed.
 
 A third reading, which ran nothing, agrees. The table leaves out a subset that is read past the fork while the client's stream is still short of it. That rests on the rule that a subset which the stream has not yet answered costs a refetch in a new incarnation.
+
+## Proof that no fix exists
+
+1. When a commit reaches the engine, two futures are possible: the primary lives on, or a standby that lacks the commit is promoted. Nothing that the engine can read yet differs between them.
+2. In the first, the fourth promise has the engine send the commit within 2 s. So it sends it in the second too, and the client holds a state that the promotion undoes.
+3. The same is true after the promotion, while the old primary runs on. A leader that is cut off from the new primary and from NATS sees what it would see during an outage of NATS with no promotion.
+
+The only way out is to remove the second future, by sending a commit only once every standby that could be promoted has it. The engine cannot know those. `pg_stat_replication` omits a standby that is disconnected or is fed from an archive, and that is just the one that lacks commits. The operator can name them in `synchronized_standby_slots`, and Postgres then holds the commit back, as [the manual](../../docs/postgres.md#promoting-a-standby) advises.
+
+A model checked this as a sceptic at `4bf6f264`. **The proof shows that the window cannot be closed, and not that it must be 20 s.** That figure is the lease, and a shorter one would stop all changes during a slow election in JetStream.

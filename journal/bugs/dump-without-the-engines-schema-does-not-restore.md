@@ -33,3 +33,9 @@ We made each of two layouts by hand on Postgres 18, in a database that the engin
 **No trigger on the partitions.** We gave each partition a second publication, of truncations only, on Postgres 18. Read alone, it sends a partition's `TRUNCATE`. Read together with ours it sends nothing, since the table's root wins. So it would take a second slot, whose changes have no order with the first's.
 
 **No event trigger can be kept out of such a dump by ordinary means.** With one whose function was in the excluded schema, `pg_dump` wrote the trigger, and the restore failed. So `--exclude-schema` can be mended only by the two layouts above, or by giving up the event triggers, which keep the application's updates from failing.
+
+## Proof that no fix exists
+
+An event trigger belongs to no schema, so `pg_dump --exclude-schema` always writes it. Its function does belong to one, and the operator can exclude any. The restore then fails at the trigger.
+
+A model checked this as a sceptic at `4bf6f264`, on Postgres 18. It also put the function in `pg_catalog`, which nobody need exclude. That is worse, since `pg_dump` never writes that schema, and the restore failed with `function f_pg_catalog() does not exist`. Only a member of an extension is left out, and that layout is above, with what it breaks. So the proof holds for an engine that has event triggers and is not an extension. The restore fails loudly, and the dump has all the rows.

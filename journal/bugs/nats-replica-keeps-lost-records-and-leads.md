@@ -29,3 +29,9 @@ The bad replica keeps its records until they are trimmed, so that stretch has on
 ## Second reading
 
 Another model read the change and found nothing. It did not test it on the real system.
+
+## Why what is left is no wrong answer
+
+[Every replayed batch is vetted](nats-replica-stays-behind.md) against the present history, whichever replica supplied it, so an undone record reaches no node. If the true one is missing, the reader asks another replica. If all lack it, the reader starts afresh, and its clients refetch from what Postgres has.
+
+A model checked this as a sceptic at `4bf6f264`, by reading, and by the tests that read through the bad replica as a follower and as the leader. What is lost is redundancy: that stretch has two good copies, or one for a while if a repair is cut short. So the line is now among the needless refetches.

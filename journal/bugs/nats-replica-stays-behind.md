@@ -77,7 +77,7 @@ A replay that no broadcast vouches for reads the last record and the catalog eve
 ## Tests
 
 In `jetstream/tests/servers.rs`, `a_replica_that_has_records_which_the_others_lost_is_made_anew` makes the fork on purpose, and then reads the whole log with a good server down.
-`known_issue_a_replica_that_is_given_a_snapshot_keeps_the_records_which_the_others_lost` shows the first open case, and checks the batches that a reader gets from it. `replicas::tests` has the replicas that must be left alone.
+`a_reader_passes_over_the_lost_records_that_a_replica_keeps_when_it_is_given_a_snapshot` shows the first open case, and checks the batches that a reader gets from it. `replicas::tests` has the replicas that must be left alone.
 
 `log/tests/log/lost_records.rs` restores Postgres too, with the bad replica as a follower, during an election, and as the leader. Its three tests of readers fail without the vetting. With it, `check history 960105` passed with all its faults.
 

@@ -21,3 +21,13 @@ Copying the visible columns out of each row would bound the memory. Windows and 
 ## Test
 
 `known_issue_a_hidden_column_counts_towards_a_page`, in [`hidden_rows.rs`](../../crates/sharedview/tests/protocol/attacks/hidden_rows.rs).
+
+## Proof that no fix closes the leak
+
+This covers what a user can infer about hidden rows and columns, by any signal.
+
+1. A filter can test any column, so in general something must read a row to learn that it is hidden. Postgres also decodes every change to a published table into one ordered stream, before anything knows who may see it.
+2. Each takes time in proportion to the hidden data, which has no bound.
+3. So enough hidden data delays a user's answer, or has it refused. To hide that, every answer would have to take as long as the worst one, which breaks the promise of 2 s.
+
+A model checked this as a sceptic at `4bf6f264`. **The proof is about the leak, and not about each signal.** The sizes of pages could be made independent of hidden data, by copying the visible columns out of each row, and by reading on until those fill a page. The budget would have to count the same bytes. That would replace a precise signal with the noisy one of timing, and it is not built.

@@ -171,3 +171,14 @@ If no build that misreads a `-next` handle were supported any more, the form wit
 
 - Until then PGlite does not drop rows that have no `lsn`, so it inserts some twice, and its transaction fails. Only `must-refetch` prevents that, and the request is that of a new PGlite.
 - `expired_handle` is kept for each URL, so nothing outlasts an `onError` that changes the parameters.
+
+## Proof that no fix exists
+
+The package that the sections above mention has since been removed, so only a node could mend this.
+
+1. `pglite-sync` asks for more changes without waiting for the transaction that writes the last ones, and each of its transactions saves the stream's newest offset.
+2. Take two pages that were sent the same responses. One wrote everything before it closed, and the other closed between two such transactions. Both saved the same handle and offset, and they made the same requests.
+3. When they open again, they make the same request, and so get the same answer. The second is right only if that answer is a refetch or a refusal.
+4. That is also the request of every sound Electric client that resumes. So a node can protect the second page only by never letting an Electric client resume, which the third promise forbids.
+
+A model checked this as a sceptic at `4bf6f264`. The only way out is to tell the library from sound clients before step 3. [The one difference that was found](#marking-the-client) is in the version of Electric's client, and not in `pglite-sync`, so it would refuse sound users of that version, and miss `pglite-sync` on a newer one. It also needs an empty header to pass every proxy. The fix belongs in the library: save the offset that came with the rows that are written.

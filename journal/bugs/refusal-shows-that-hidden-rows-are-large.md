@@ -25,3 +25,9 @@ None of these was built.
 ## Test
 
 `known_issue_hidden_rows_count_towards_the_limit_on_a_group`, in [`hidden_rows.rs`](../../crates/sharedview/tests/protocol/attacks/hidden_rows.rs).
+
+## Proof that no fix closes the leak
+
+The 400 tells a user that over 2 GiB of rows have some key. Any engine that answers instead must first read those rows to learn that they are hidden, which takes seconds where an empty key takes a millisecond. So the answer's time tells the user the same. [The general proof](page-sizes-show-a-hidden-columns-length.md#proof-that-no-fix-closes-the-leak) has the steps.
+
+A model checked this as a sceptic at `4bf6f264`. The refusal itself could be ended, by a store that filters a group as it reads it, and does not hold it. That would serve the user, and would keep nothing from them.

@@ -34,10 +34,16 @@ A late change in a live response still ends with `up-to-date`, at a position whe
 
 ## Tests
 
-`a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is`, `an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_postgres_is_behind` and `a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind` in the protocol tests. `known_issue_a_late_change_does_not_end_with_up_to_date` shows what is left.
+`a_channel_is_behind_for_as_long_as_the_stream_from_postgres_is`, `an_idle_client_is_not_told_that_it_is_up_to_date_while_the_stream_from_postgres_is_behind` and `a_sync_does_not_end_up_to_date_while_the_stream_from_postgres_is_behind` in the protocol tests. `late_changes_end_with_an_up_to_date_at_which_the_rows_are_exact` shows what is left.
 
 ## Second reading
 
 Another model kept 20 idle long polls on one node: on a quiet database, beside a large open transaction and another database's writes, and under about 3,000 rows a second. All 134 ended on time with a 200. It tried no cluster, and no event stream.
 
 A later reading delayed the stream by a steady 7 s. First syncs and resumes of rows, subqueries and a window all ended, on a busy database and an idle one, in about 6 s, or 12 s with several pages. They could lack the last second of writes before the request. A delay of 4 s was not noticed, since the node counts only the least that it is late by, so those syncs ended at once with rows that old. Bulk loads and a restart of Postgres refused no first sync.
+
+## Why a late `up-to-date` is no wrong answer
+
+The protocol defines `up-to-date` as a position at which the client's rows are exact. It cannot mean that nothing newer exists, since a commit can always be on its way. So a late one breaks the promise of 2 s, and no other.
+
+A model checked this as a sceptic at `4bf6f264`. With the leader minutes behind, the test now requires that the response has the first commits in order, that all are at or before its position, and that the next is after it. The cost is that Electric's client cannot show that it is late while its rows keep changing. Ours says `behind`.

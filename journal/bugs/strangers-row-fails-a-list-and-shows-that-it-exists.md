@@ -34,3 +34,26 @@ We built a version that hides every row on which a named shape's filter fails. I
 ## Second reading
 
 Six filters with a failing cast, two of them also as windows and counts, were followed through moves and updates. No row was hidden that Postgres returned, and streams agreed with first syncs.
+
+## Proof that no fix closes the leak
+
+It was argued that the 400 is only the promised refusal, since Postgres's row-level security gives the same signal. A model checked that at `4bf6f264`, with the same filter as a policy on Postgres 18. **It is half true.**
+
+| the hidden row's level | a lookup of its id under row-level security | the engine |
+|---|---|---|
+| `top` | An error that prints `top` | No rows. In a subquery, a 400. |
+| `0xff` | No rows | **A 400** |
+
+So a subquery that fails is refused as Postgres would refuse it, which the manual now states as a limit. A value that only Postgres can read is a leak, since the 400 shows that the row exists.
+
+Take two databases that differ in one such value, of which Postgres admits one and hides the other. The engine cannot tell them apart, so it does the same for both:
+
+| it | outcome |
+|---|---|
+| sends the row | It leaks the row in one. |
+| hides the row | It gives a wrong answer in the other. |
+| refuses | It shows that the row exists. |
+| asks Postgres about the value | The answer is right, and the extra round trip shows that the row exists, though less reliably. It is not built. |
+| refuses the shape, whatever the rows | Nothing leaks, but no named shape could use `lower`, `ILIKE` or a cast from text, since a rare letter or spelling can defeat each. |
+
+Even the last leaves [the timing of a lookup](page-sizes-show-a-hidden-columns-length.md#proof-that-no-fix-closes-the-leak), which hints that any hidden row exists. Asking Postgres is the best that could be built. The evaluator would have to pause for a value as it does for a view, and remember the verdict.

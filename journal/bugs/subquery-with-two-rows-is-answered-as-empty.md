@@ -32,7 +32,7 @@ The test is `an_open_stream_with_a_correlated_scalar_subquery_ends_when_its_key_
 
 ## What is left
 
-The drop reaches the log with the statistics, up to a minute later. Until then, a duplicate under a key that admits no row goes unnoticed: `known_issue_a_correlated_subquery_with_a_second_row_fails_even_if_neither_admits_a_row`. Two cures for that minute were weighed, and neither was built:
+The drop reaches the log with the statistics, up to a minute later. Until then, a duplicate under a key that admits no row goes unnoticed, which [is a limit](#why-that-is-no-wrong-answer). Two cures for that minute were weighed, and neither was built:
 
 - To fail on any duplicate in the subquery's table takes a view of all of it, [which is refused where scans are](scalar-subquery-with-two-rows.md). One user's duplicate would also end every user's query.
 - The check of the catalog could put the table in doubt before the first duplicate. But it does not know which queries there are, so every client of a table would refetch whenever a unique index was dropped.
@@ -42,3 +42,9 @@ The drop reaches the log with the statistics, up to a minute later. Until then, 
 Another model kept 24 such queries open as rows, windows and aggregates, with `=` and `<>`. Exactly those failed that Postgres fails, also where both rows were equal or NULL. A duplicate that lasted only within a large transaction failed none.
 
 A later reading kept a correlated one open through ten kinds of maintenance, among them both kinds of `REINDEX`, a rename, a swap of the index in one transaction, and the drop of another unique index. None got a refusal or a refetch. The drop of its own index did end it.
+
+## Why that is no wrong answer
+
+The duplicate goes unnoticed only if neither of its rows admits the outer row. The result is then the same whichever of the two is the true one, so it has no row too many or too few under any repair of the data. If either would admit it, the query gets a 400, as every such query does once the drop has reached the log.
+
+A model checked this as a sceptic at `4bf6f264`. Postgres 18 does fail the test's filter, whatever its plan, so the engine gives a result where Postgres gives none. The manual states that as a limit. `a_correlated_subquery_with_a_second_row_is_answered_only_if_either_row_gives_that_answer` tries eight filters with every pair of four values, NULL among them, for a live client and a new one.

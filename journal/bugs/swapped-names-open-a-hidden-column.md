@@ -2,7 +2,7 @@
 
 A model noted this while it fixed [other slips](../slips.md). It has no script.
 
-**It is still open.**
+**It is a limit that the manual states, and no bug.**
 
 ## How it shows
 
@@ -20,4 +20,10 @@ A rule could still ask the operator to confirm each such migration. We did not b
 
 ## Test
 
-`known_issue_a_shape_follows_names_that_a_migration_swaps`, in [`slips.rs`](../../crates/sharedview/tests/protocol/attacks/slips.rs).
+`a_shape_follows_names_that_a_migration_swaps_as_a_select_does`, in [`slips.rs`](../../crates/sharedview/tests/protocol/attacks/slips.rs).
+
+## Why it is no leak
+
+The shape says to send the column that is named `title`, and the engine sends what `SELECT title` returns. An application's own endpoint with that query would send the same values after that migration.
+
+A model checked this as a sceptic at `4bf6f264`, on Postgres 18. One thing in Postgres does differ: a grant on a column follows the column and not its name, so a role with `SELECT (id, title)` was refused after the swap. A shape is therefore like a query and not like a grant, which the manual now says.

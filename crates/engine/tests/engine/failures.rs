@@ -178,19 +178,45 @@ fn an_uncorrelated_subquery_with_a_second_row_fails_even_if_no_row_equals_either
     }
 }
 
-/// Postgres runs this subquery for every task, since nothing else in the filter could rule one out.
+/// Postgres fails on a second row, and the engine may notice one only if it admits a row.
 #[test]
-#[should_panic(expected = "it is answered where Postgres fails")]
-fn known_issue_a_correlated_subquery_with_a_second_row_fails_even_if_neither_admits_a_row() {
-    const FILTER: &str = "(SELECT team FROM members WHERE member = tasks.assignee) = 1";
-    let mut database = Database::new(&TABLES);
-    let members = Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(2)).unwrap();
-    Arc::make_mut(members).columns[2].hints.unique_keys = vec![vec![2]];
-    let mut node = Node::new(database, LIMITS);
-    commit(&mut node, [write(0, 1, [1, 7]), write(0, 2, [1, 8]), write(2, 1, [1, 7]), write(2, 2, [2, 8])]);
-    assert_eq!(Client::sync(&mut node, FILTER).ids, Some([1].into()));
-    commit(&mut node, [write(2, 3, [3, 8])]);
-    assert_eq!(Client::sync(&mut node, FILTER).ids, None, "it is answered where Postgres fails");
+fn a_correlated_subquery_with_a_second_row_is_answered_only_if_either_row_gives_that_answer() {
+    const TEAM: &str = "(SELECT team FROM members WHERE member = tasks.assignee)";
+    let answer = |filter: &str, teams: &[Option<i64>]| {
+        let mut database = Database::new(&TABLES);
+        let members = Arc::make_mut(&mut database.catalog).tables.get_mut(&TableId(2)).unwrap();
+        Arc::make_mut(members).columns[2].hints.unique_keys = vec![vec![2]];
+        let mut node = Node::new(database, LIMITS);
+        let member = |id, team| (2, id, Some([team, Some(8)].into()));
+        commit(
+            &mut node,
+            [write(0, 1, [1, 7]), write(0, 2, [1, 8]), write(2, 1, [1, 7]), member(2, teams[0])],
+        );
+        let mut live = Client::sync(&mut node, filter);
+        commit(&mut node, teams.get(1).map(|team| member(3, *team)).into_iter().chain([write(1, 1, [1, 1])]));
+        live.listen(&mut node);
+        [live.ids, Client::sync(&mut node, filter).ids]
+    };
+    let teams = [None, Some(1), Some(2), Some(3)];
+    for filter in [
+        "? = 1",
+        "? = project",
+        "? <> 1",
+        "? > 1",
+        "? IS NULL",
+        "? IS NOT NULL",
+        "NOT ? = 1",
+        "? = 1 OR id = 2",
+    ] {
+        let filter = filter.replace('?', TEAM);
+        for both in teams.into_iter().flat_map(|first| teams.map(|second| [first, second])) {
+            let [first, second] = both.map(|team| answer(&filter, &[team])[1].clone().expect(&filter));
+            for ids in answer(&filter, &both).into_iter().flatten() {
+                assert!(ids == first && ids == second, "{filter} with {both:?} gave {ids:?}");
+            }
+        }
+    }
+    assert_eq!(answer(&format!("{TEAM} = 1"), &[Some(2), Some(3)]), [Some([1].into()), Some([1].into())]);
 }
 
 /// Each of two pages is exactly its own query, so a row that is in neither query cannot be in either page.

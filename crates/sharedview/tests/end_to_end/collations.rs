@@ -349,19 +349,16 @@ async fn groups_are_ordered_by_their_collation_where_the_node_has_it() -> Result
 }
 
 #[tokio::test]
-#[should_panic(expected = "the groups are in another order than Postgres's")]
-async fn known_issue_groups_are_ordered_or_refused_where_the_node_lacks_their_collation() {
-    let postgres = source(18).await.unwrap();
-    let options = having(libraries::with_patched_english("cs_CZ").unwrap());
-    let engine = Engine::start_with(options.flag("--database-url", postgres.url())).await.unwrap();
-    answers(&engine, "word < 'd'", None, (400, "cannot be ordered")).await.unwrap();
-    let answer = ask(&engine, &[("group_by", "word")], None).await.unwrap();
-    if answer.status != 400 {
-        let mut groups: Vec<Value> = serde_json::from_str(&answer.body).unwrap();
-        groups.sort_by_key(|it| it["headers"]["sort_key"].as_str().map(String::from));
-        let words = Vec::from_iter(groups.iter().filter_map(|it| it["value"]["word"].as_str()));
-        let expected = select(&postgres, "ORDER BY word").await.unwrap();
-        assert_eq!(words.len(), expected.len());
-        assert_eq!(words, expected, "the groups are in another order than Postgres's");
-    }
+async fn groups_are_ordered_by_code_point_where_the_node_lacks_their_collation() -> Result<()> {
+    let postgres = source(18).await?;
+    let options = having(libraries::with_patched_english("cs_CZ")?);
+    let engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
+    answers(&engine, "word < 'd'", None, (400, "cannot be ordered")).await?;
+    let mut groups: Vec<Value> =
+        serde_json::from_str(&ask(&engine, &[("group_by", "word")], None).await?.body)?;
+    groups.sort_by_key(|it| it["headers"]["sort_key"].as_str().map(String::from));
+    let words = Vec::from_iter(groups.iter().filter_map(|it| it["value"]["word"].as_str()));
+    assert_eq!(words, select(&postgres, "ORDER BY word COLLATE \"C\"").await?);
+    assert_ne!(words, select(&postgres, "ORDER BY word").await?);
+    Ok(())
 }

@@ -313,18 +313,30 @@ async fn sync_from(world: &World, page: &Page) -> Vec<serde_json::Value> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a late change ends with up-to-date")]
-async fn known_issue_a_late_change_does_not_end_with_up_to_date() {
+async fn late_changes_end_with_an_up_to_date_at_which_the_rows_are_exact() {
     let (world, proxy) = behind_proxy().await;
     let busy = "table=docs&where=id=2";
     let page = world.shape(&format!("{busy}&offset=-1")).await;
     let idle = world.shape(&format!("{IDLE}&offset=-1")).await;
     fall_behind(&world, &proxy, idle).await;
     let page = world.poll(busy, &page).await;
-    assert!(
-        page.status != 200 || up_to_date(&page.messages()).is_none(),
-        "a late change ends with up-to-date"
-    );
+    let messages = page.messages();
+    let (position, changes) = (up_to_date(&messages).unwrap(), &messages[..messages.len() - 1]);
+    assert!((1..5000).contains(&changes.len()), "the leader is not behind");
+
+    // They are the first of the commits, and the next one is past that position.
+    let after = eventually("the next commit", PATIENCE, async || {
+        let next = Some(world.poll(busy, &page).await).filter(|it| it.status == 200).context("refused")?;
+        next.messages().into_iter().find(|it| it["value"].is_object()).context("it has not come")
+    });
+    let after = after.await.unwrap();
+    let postgres = world.postgres.connect().await.unwrap();
+    let bodies = postgres.query("SELECT repeat(md5(n::text), 30) FROM generate_series(1, 5000) n", &[]).await;
+    for (n, (change, body)) in changes.iter().chain([&after]).zip(bodies.unwrap()).enumerate() {
+        assert_eq!(change["value"]["body"], body.get::<_, &str>(0));
+        let lsn: u64 = change["headers"]["lsn"].as_str().unwrap().parse().unwrap();
+        assert_eq!(lsn <= position, n < changes.len());
+    }
 }
 
 #[tokio::test]
