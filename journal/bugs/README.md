@@ -435,6 +435,15 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - K1 to K3, K10, K14, K15 and K28, in what is left of them; the writes that `e2cbe868` saved with no checksum or under an opaque token; long fractions; PGlite behind a lock; and a late deploy with no `revision`. Their files argue that no right fix exists.
 - A guess that follows its named shape's filter needs an addition to the protocol, which was not tried.
 
+## Checked as a sceptic at `4bf6f264`
+
+Fourteen known issues were said to have no fix, or to be no wrong answer. Each file has the argument, and what the check found.
+
+- **No fix exists:** [`pglite-sync`](pglite-after-a-cut-response.md#proof-that-no-fix-exists), [`awaitTxId`](await-txid-confirms-everything-after-a-wraparound.md#proof-that-no-fix-exists), [a lossy promotion](cut-off-leader-serves-the-old-primary.md#proof-that-no-fix-exists), and [a dump without our schema](dump-without-the-engines-schema-does-not-restore.md#proof-that-no-fix-exists).
+- **A fix could remove the signal, but timing would still tell the same:** [page sizes](page-sizes-show-a-hidden-columns-length.md#proof-that-no-fix-closes-the-leak), [a 400 for large hidden rows](refusal-shows-that-hidden-rows-are-large.md#proof-that-no-fix-closes-the-leak), and [a 400 for a value that only Postgres can read](strangers-row-fails-a-list-and-shows-that-it-exists.md#proof-that-no-fix-closes-the-leak). The last was said to be no leak, and is one.
+- **Limits, which the manual states:** [a scalar subquery](subquery-with-two-rows-is-answered-as-empty.md#why-that-is-no-wrong-answer), [a connection's zone](filters-ignore-the-databases-time-zone.md#why-a-connections-zone-gives-no-wrong-answer), [the order of groups](groups-ignore-the-collation.md#why-the-order-of-code-points-is-no-wrong-answer), [a late `up-to-date`](slow-stream-from-postgres-is-called-live.md#why-a-late-up-to-date-is-no-wrong-answer), and [swapped names](swapped-names-open-a-hidden-column.md#why-it-is-no-leak).
+- **Bugs of a lesser kind:** [a NATS replica](nats-replica-keeps-lost-records-and-leads.md#why-what-is-left-is-no-wrong-answer), and [PGlite behind a lock](one-locked-table-hides-a-revocation-from-pglite.md#why-it-is-no-leak).
+
 ## Not reached
 
 Every script has been fixed, tried or weighed. These older issues have not. [The known issues](../../docs/known-issues.md) describe those that users can meet.
