@@ -189,16 +189,20 @@ simulate:
 SIMULATION = tools/testing/simulation
 streams:
 	cargo run --locked -p sv-simulation -- --scenario streams --seed $(or $(SEED),0) --seeds $(or $(SEEDS),5000)
+	cargo run --locked -p sv-simulation -- --scenario screens --seed $(or $(SEED),0) --seeds $(or $(SEEDS),1000)
 
+CHOSEN = --scenario $(or $(SCENARIO),streams) --seed $(SEED)
 streams-diff:
-	$(SIMULATION)/released.sh --seed $(SEED) transcript > $(TARGET)/released.txt
-	cargo run --locked -p sv-simulation -- --seed $(SEED) $(if $(BUG),--bug $(BUG)) transcript > $(TARGET)/ours.txt
+	$(SIMULATION)/released.sh $(CHOSEN) transcript > $(TARGET)/released.txt
+	cargo run --locked -p sv-simulation -- $(CHOSEN) $(if $(BUG),--bug $(BUG)) transcript > $(TARGET)/ours.txt
 	diff --unified=2 --show-function-line=': Query' $(TARGET)/released.txt $(TARGET)/ours.txt | head -20
 
 streams-record:
 	$(SIMULATION)/released.sh record > $(TARGET)/streams.txt
-	cp $(TARGET)/streams.txt $(SIMULATION)
+	$(SIMULATION)/released.sh --scenario screens record > $(TARGET)/screens.txt
+	cp $(TARGET)/streams.txt $(TARGET)/screens.txt $(SIMULATION)
 	$(SIMULATION)/released.sh --scenario streams --seed 1000 --seeds 1000
+	$(SIMULATION)/released.sh --scenario screens --seed 500 --seeds 500
 
 # Each deliberate bug in tools/testing/simulation/planted.tsv must be caught: make planted BUGS=gap-accepted
 planted:

@@ -39,6 +39,7 @@ pub use channel::local::{LocalChannel, LocalChannels};
 pub use config::Config;
 pub use server::api::{Health, Node};
 pub use server::listener::Server;
+pub use server::local::LocalServer;
 pub use server::status::{StatusError, fetch_status};
 pub use stream::handle::{parse as parse_handle, text as handle_text};
 pub use transport::socket::{Tls, TlsError, listen};

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sv_expr::{Evaluator, Expr, Filter, Op};
-use sv_model::{Row, Slot, Table};
+use sv_model::{Row, Slot, Table, planted};
 
 use crate::parse::{self, Node};
 use crate::value::Allowance;
@@ -108,8 +108,9 @@ impl Select {
         let bytes: usize = read.iter().filter_map(|(_, slot)| row.cell(*slot)).map(<[u8]>::len).sum();
         let steps = steps_for(bytes);
         let (allowance, subscription) = (Allowance::new(steps), Some((params, views)));
-        let truth = Evaluator { row, subscription, memo: None, allowance: &allowance }.is(filter, true);
+        let wanted = !planted!("narrowing-admits-null");
+        let truth = Evaluator { row, subscription, memo: None, allowance: &allowance }.is(filter, wanted);
         views.charge(steps - allowance.left());
-        truth
+        Ok(truth? == wanted)
     }
 }

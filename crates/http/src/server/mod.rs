@@ -3,4 +3,5 @@
 pub mod api;
 pub mod connection;
 pub mod listener;
+pub mod local;
 pub mod status;

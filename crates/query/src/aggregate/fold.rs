@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use sv_model::{Cells, Key, Row};
+use sv_model::{Cells, Key, Row, planted};
 
 use super::{Aggregate, AggregateFunction};
 use crate::value::interval::Interval;
@@ -130,6 +130,7 @@ impl Fold {
         totals.rows += weight;
         for total in &mut totals.measures {
             match (total, next()) {
+                (Total::Count(count), None) if planted!("count-includes-nulls") => *count += weight,
                 (_, None) => {}
                 (Total::Count(count), _) => *count += weight,
                 (Total::Sum(sum), Some(value)) => {
@@ -321,7 +322,8 @@ impl Sum {
 impl Extremes {
     fn add(&mut self, (key, text): (&[u8], &[u8]), weight: i64, spare: usize) {
         self.count += weight;
-        if self.end.as_deref().is_some_and(|end| end <= key) {
+        if self.end.as_deref().is_some_and(|end| end <= key) || weight < 0 && planted!("extreme-never-leaves")
+        {
             return;
         }
         let value = (key.to_vec(), text.to_vec());

@@ -44,6 +44,13 @@ pub struct Audience {
     pub places: Vec<Option<(Epoch, Position, Incarnation, Rows)>>,
 }
 
+/// What the clients of a run share if they do not report their places.
+pub struct Readers {
+    pub balancer: Vec<Place>,
+    /// When one of them last had a response.
+    pub last_served: Mutex<Duration>,
+}
+
 /// A change as a client sees it, however it came.
 #[derive(Debug)]
 pub struct Change {

@@ -107,6 +107,8 @@ pub struct Database {
     pub serial: Xid,
     /// Tables that a script writes, each with its rows. They take the place of the random ones.
     pub scripted: BTreeMap<TableId, (Table, Vec<Row>)>,
+    /// The time of every commit, if a script sets it.
+    pub scripted_time: Option<Duration>,
     /// Every row's id is less than this.
     size: i64,
 }
@@ -173,6 +175,7 @@ impl Database {
             read_delay,
             serial,
             scripted: BTreeMap::new(),
+            scripted_time: None,
             size,
         };
         database.write(4 * size as usize);
@@ -197,13 +200,17 @@ impl Database {
         State { serial, rows: rows.clone(), now: *now, widths: *widths }
     }
 
+    fn commit_time(&self) -> i64 {
+        self.scripted_time.unwrap_or(self.now).as_micros() as i64
+    }
+
     fn commit(
         &mut self,
         events: Vec<SourceEvent>,
         mut state: Arc<State>,
         upheaval: Option<Upheaval>,
     ) -> Arc<Commit> {
-        let (xid, committed_at) = (self.fresh(), self.now.as_micros() as i64);
+        let (xid, committed_at) = (self.fresh(), self.commit_time());
         let second = committed_at / 1_000_000 * 1_000_000;
         if state.now.is_some_and(|now| now < second) {
             state = Arc::new(State {
@@ -225,11 +232,11 @@ impl Database {
 
     /// A commit whose position and id are both the next multiple of `stride`.
     pub fn commit_at_multiple(&mut self, stride: u64, events: Vec<SourceEvent>) -> Arc<Commit> {
+        let committed_at = self.commit_time();
         let timeline = self.timelines.last_mut().expect("there is always one");
         timeline.head = Position((timeline.head.0 / stride + 1) * stride);
         self.serial = timeline.head.0 as Xid;
-        let anchor =
-            Anchor { position: timeline.head, xid: self.serial, committed_at: self.now.as_micros() as i64 };
+        let anchor = Anchor { position: timeline.head, xid: self.serial, committed_at };
         let commit =
             Arc::new(Commit { anchor, events, upheaval: None, state: timeline.last().state.clone() });
         timeline.commits.push(commit.clone());

@@ -15,6 +15,7 @@
 //! predicate  random queries, and the oracle for them      faults   what goes wrong
 //! channel    a client with several shapes, and the checks of its checkpoints
 //! session    the frames of a channel, and the real session that they go to
+//! screens    clients with tokens, which narrow named shapes over the real HTTP layer
 //! cpu        what work costs                              overload  too much of it, for a while
 //! crowd      many windows over a few keys, with which some seeds end
 //! counting   aggregates, with which others end            totals   the check of their first syncs
@@ -44,6 +45,7 @@ mod query;
 mod relations;
 mod round;
 mod run;
+mod screens;
 mod session;
 mod short_log;
 mod source;

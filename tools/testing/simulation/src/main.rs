@@ -42,6 +42,8 @@ enum Scenario {
     Times,
     /// Every stream is the one that was recorded.
     Streams,
+    /// The same for narrowed queries, over HTTP and on channels.
+    Screens,
     /// The lag returns to zero after five times the commits.
     Burst,
     /// The same after the serve node has had a tenth of its core.
@@ -59,7 +61,7 @@ enum Command {
     },
     /// Prints the streams of the seed's workload.
     Transcript,
-    /// Prints the lines of streams.txt, as this build would have them.
+    /// Prints the lines of streams.txt or screens.txt, as this build would have them.
     Record,
 }
 
@@ -82,12 +84,13 @@ fn main() -> ExitCode {
     let run = |seed| match scenario.unwrap_or(Scenario::Faults) {
         Scenario::Faults => run(seed),
         Scenario::Streams => streams::check(seed),
+        Scenario::Screens => streams::screens::check(seed),
         Scenario::Times => sv_simulation::run_with_times(seed),
         Scenario::Burst => overload(Overload::BURST, seed),
         Scenario::SlowServe => overload(Overload::SLOW_SERVE, seed),
         Scenario::SlowStores => overload(Overload::SLOW_STORES, seed),
     };
-    let range = seed..seed + seeds;
+    let (range, is_screens) = (seed..seed + seeds, scenario == Some(Scenario::Screens));
     let has_passed = match command {
         None => {
             let is_whole = scenario.is_none_or(|it| it == Scenario::Faults) && seeds >= WHOLE_ROUND;
@@ -97,8 +100,12 @@ fn main() -> ExitCode {
             Some(_) => round(run, seeds, threads, failures),
             None => round(bug.scenario, seeds, threads, failures),
         }),
+        Some(Command::Transcript) if is_screens => print(streams::screens::transcript(seed)),
         Some(Command::Transcript) => print(streams::transcript(seed)),
-        Some(Command::Record) => print(record(threads)),
+        Some(Command::Record) if is_screens => {
+            print(record(streams::screens::WORKLOADS, streams::screens::line, threads))
+        }
+        Some(Command::Record) => print(record(streams::WORKLOADS, streams::line, threads)),
     };
     ExitCode::from(u8::from(!has_passed))
 }
@@ -107,12 +114,12 @@ fn print(text: Result<String, String>) -> bool {
     text.map(|text| print!("{text}")).map_err(|violation| eprintln!("{violation}")).is_ok()
 }
 
-fn record(threads: usize) -> Result<String, String> {
-    let line = |seed: &u64| match streams::transcript(*seed) {
-        Ok(transcript) => Ok(streams::digests(*seed, &transcript) + "\n"),
+fn record(workloads: u64, line: fn(u64) -> Result<String, String>, threads: usize) -> Result<String, String> {
+    let line = |seed: &u64| match line(*seed) {
+        Ok(line) => Ok(line + "\n"),
         Err(violation) => Err(format!("seed {seed}: {violation}")),
     };
-    let seeds = Vec::from_iter(0..streams::WORKLOADS);
+    let seeds = Vec::from_iter(0..workloads);
     std::thread::scope(|scope| {
         let shares = seeds.chunks(seeds.len().div_ceil(threads));
         let work =

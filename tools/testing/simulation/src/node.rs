@@ -16,6 +16,7 @@ use sv_store::StoreNode;
 
 use crate::network::Port;
 use crate::process::{Process, Running};
+use crate::screens::Door;
 use crate::session;
 use crate::short_log::ShortLog;
 use crate::world::{Place, World};
@@ -44,6 +45,7 @@ pub struct Roles {
     pub store: Option<Arc<StoreNode>>,
     pub serve: Option<Serve>,
     pub channels: Option<LocalChannels>,
+    pub door: Option<Door>,
 }
 
 impl Machine {
@@ -93,6 +95,7 @@ impl Machine {
         }
         let config =
             self.serve_config.unwrap_or_else(|| serve_config(random, retention, port.world.draw_tuning()));
+        let ingest = cluster.clone();
         let serve = match is_edge {
             true => Some(Serve::start_edge(config, cluster.clone(), cluster.clone(), cluster)),
             false => self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster)),
@@ -106,7 +109,8 @@ impl Machine {
                 .with_copies(copies),
         );
         let channels = serve.clone().map(session::channels);
-        let roles = Arc::new(Roles { id: self.id, node, store, serve, channels });
+        let door = serve.clone().and_then(|serve| Door::new(&port.world, serve, ingest));
+        let roles = Arc::new(Roles { id: self.id, node, store, serve, channels, door });
         process.roles.get_or_init(|| Arc::downgrade(&roles));
         tokio::spawn(roles.node.clone().take_member_list(port.clone(), Secret::new("")));
         let mut announcements = port.announcements();

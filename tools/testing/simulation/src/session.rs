@@ -21,7 +21,11 @@ use crate::query::Seen;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub fn channels(serve: Serve) -> LocalChannels {
-    let config = Config {
+    LocalChannels::new(serve, config(), Access::new(None))
+}
+
+pub fn config() -> Config {
+    Config {
         heartbeat: HEARTBEAT,
         channel_heartbeat: HEARTBEAT,
         lease: PATIENCE,
@@ -40,8 +44,7 @@ pub fn channels(serve: Serve) -> LocalChannels {
         named_shapes_only: false,
         local_sites_only: false,
         offset_ages_file: Default::default(),
-    };
-    LocalChannels::new(serve, config, Access::new(None))
+    }
 }
 
 /// Runs a session on the node, until it ends or the client's frames do.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Write};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -62,6 +62,8 @@ pub struct World {
     pub clients_keep_witnesses: bool,
     /// In a third of the seeds some clients include related rows.
     pub has_relations: bool,
+    /// The file with which every node starts, if there is one, and the heartbeat of the channels that use it.
+    pub named_shapes: OnceLock<(String, Duration)>,
     pub zones: Mutex<Zones>,
     /// Every tuning that an engine has been given, and the dice for the next. No other draw depends on those.
     tunings: Mutex<(Vec<Tuning>, StdRng)>,
@@ -89,6 +91,7 @@ impl World {
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
             clients_keep_witnesses: seed % 4 >= 2,
             has_relations: seed % 3 == 2,
+            named_shapes: OnceLock::new(),
             zones: Mutex::new(Zones::new(seed)),
             tunings: Mutex::new((Vec::new(), StdRng::seed_from_u64(!seed))),
         })

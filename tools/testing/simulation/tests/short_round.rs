@@ -28,3 +28,8 @@ fn a_seed_replays_exactly() {
 fn the_streams_are_those_of_the_release() {
     assert_eq!(round(streams::check, 0..100, 4, 1).violations, [].into());
 }
+
+#[test]
+fn so_are_those_of_narrowed_queries_and_channels() {
+    assert_eq!(round(streams::screens::check, 0..30, 4, 1).violations, [].into());
+}

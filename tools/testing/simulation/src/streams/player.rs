@@ -13,9 +13,10 @@ use sv_ports::NodeId;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use super::reader::{Reader, Readers};
+use super::reader::Reader;
 use super::script::STRIDE;
 use super::workload::{Act, Step, Workload};
+use crate::client::Readers;
 use crate::node::Machine;
 use crate::process::Running;
 use crate::run::RECOVERY;
@@ -25,26 +26,42 @@ use crate::world::{Place, World};
 const FIRST_FAULT: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(600);
 
+/// The chances of a fault in each tick.
+pub const FAULTS: [f64; 3] = [0.0, 0.002, 0.008];
+
 /// Returns the transcript, or `None` after a violation.
 pub fn play(world: &Arc<World>, workload: Workload) -> Option<String> {
+    workload.tables.iter().for_each(|table| drop(world.database.lock().define(table)));
+    let layouts: [&[&str]; 3] = [&["ist"], &["ist", "st"], &["is", "s", "st", "t"]];
+    stage(world, &layouts, &FAULTS, |all| conduct(world.clone(), all, workload))
+}
+
+/// Runs the clients beside one of the clusters, whose nodes ingest, store, serve (`t`) or are edges, with one of the rates
+/// of faults. Returns `None` after a violation.
+pub fn stage<T: Send + 'static, Clients: Future<Output = Result<T, String>> + Send + 'static>(
+    world: &Arc<World>,
+    layouts: &[&[&str]],
+    faults: &[f64],
+    clients: impl FnOnce(Arc<Readers>) -> Clients,
+) -> Option<T> {
     let mut random = world.dice();
     // New statistics change access paths, and with them the order of a stream, at a position that is a race.
     *world.revisions_left.lock() = 0;
     world.records.medium().max_message_bytes = 1 << random.random_range(11..18);
-    workload.tables.iter().for_each(|table| drop(world.database.lock().define(table)));
-    let layouts: [&[&str]; 3] = [&["ist"], &["ist", "st"], &["is", "s", "st", "t"]];
     let mut machines = Vec::new();
     for (number, roles) in layouts.choose(&mut random)?.iter().enumerate() {
         let (id, disk) = (NodeId(random.random()), roles.contains('s').then(MemoryDisk::default));
         let (ingests, serves) = (roles.contains('i'), roles.contains('t'));
         machines.push(Machine { number, id, ingests, disk, serves, retention: None, serve_config: None });
     }
-    let balancer = machines.iter().filter(|it| it.serves).map(|it| Place::Node(it.number)).collect();
+    let has_edges = machines.iter().any(Machine::is_edge);
+    let balancer = machines.iter().filter(|it| if has_edges { it.is_edge() } else { it.serves });
+    let balancer = balancer.map(|it| Place::Node(it.number)).collect();
     let all = Arc::new(Readers { balancer, last_served: Default::default() });
     let mut running = Vec::from_iter(machines.iter().map(|machine| machine.boot(world)));
     running.push(Running::start(world, Place::Clients));
-    let conductor = running.last()?.process.handle.spawn(conduct(world.clone(), all.clone(), workload));
-    let (faults, mut order) = (*[0.0, 0.002, 0.008].choose(&mut random)?, Vec::from_iter(0..running.len()));
+    let conductor = running.last()?.process.handle.spawn(clients(all.clone()));
+    let (faults, mut order) = (*faults.choose(&mut random)?, Vec::from_iter(0..running.len()));
     while !conductor.is_finished() && world.violation.lock().is_none() {
         world.tick();
         order.shuffle(&mut random);

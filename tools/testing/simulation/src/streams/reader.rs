@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::future::{BoxFuture, try_join};
 use futures::{FutureExt, StreamExt, stream};
 use metrics::counter;
-use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_model::{Position, Row, Slot};
 use sv_query::{Shape, Window};
@@ -16,17 +15,10 @@ use tokio::time::sleep;
 
 use super::script::STRIDE;
 use super::workload::{Query, Table};
-use crate::client::PATIENCE;
+use crate::client::{PATIENCE, Readers};
 use crate::front::{Offset, Refetched, Response, answer, first_page_again};
 use crate::process::call;
 use crate::world::{Place, World};
-
-/// What the readers of a run share.
-pub struct Readers {
-    pub balancer: Vec<Place>,
-    /// When one of them last had a response.
-    pub last_served: Mutex<Duration>,
-}
 
 #[derive(Clone)]
 pub struct Reader {

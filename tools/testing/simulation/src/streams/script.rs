@@ -3,13 +3,17 @@
 //! The engine commits to the log too, as often as it likes. So the workload's transactions have positions and ids that are
 //! multiples of [`STRIDE`], and the engine's fall between them.
 
-use sv_model::{Position, TableId};
+use std::time::Duration;
+
+use sv_model::{Clock, Position, TableId};
 use sv_ports::{CatalogEvent, Rewritten, SourceEvent};
 
 use super::workload::{Change, Migration, Row, Table};
 use crate::database::{Database, describe};
 
 pub const STRIDE: u64 = 100_000;
+/// How many transactions [`Database::join_all`] takes.
+pub const FIRST_STEPS: u64 = 4;
 
 fn row(values: &Row) -> sv_model::Row {
     sv_model::Row::new(values.iter().map(|text| text.as_ref().map(String::as_bytes)))
@@ -32,10 +36,21 @@ impl Database {
             made.hints.operators = operators.into_iter().filter(|_| column.is_indexed).collect();
             made.hints.expressions = expressions.into_iter().filter(|_| column.is_indexed).collect();
             made.hints.bounds = Some(["0".into(), if element == "numeric" { "200" } else { "20" }.into()]);
+            made.hints.bounds.take_if(|_| element == "timestamptz");
             definition.columns.push(made);
         }
         self.scripted.insert(definition.id, (definition.clone(), table.rows.values().map(row).collect()));
         definition
+    }
+
+    /// Has the tables and the clock join the log. If the engine did that, handles would depend on when it did.
+    pub fn join_all(&mut self) -> Position {
+        self.scripted_time = Some(Duration::ZERO);
+        for table in Vec::from_iter(self.scripted.values().map(|(it, _)| it.clone()).chain([Clock::table()]))
+        {
+            self.commit_at_multiple(STRIDE, vec![SourceEvent::CatalogEvent(CatalogEvent::Joined(table))]);
+        }
+        self.timeline().head
     }
 
     pub fn apply(&mut self, changes: &[Change]) -> Position {

@@ -4,9 +4,11 @@
 //! the simulation, and has its own random numbers, since a library may change what its seeds give.
 
 mod queries;
+mod screens;
 mod tables;
 
 pub use queries::Query;
+pub use screens::{Entry, Request, Screens};
 pub use tables::{Change, Column, Migration, Row, Table};
 
 use self::tables::Tables;

@@ -20,6 +20,8 @@ pub const COLUMNS: [(&str, &str); 10] = [
     ("doc", "jsonb"),
     ("done", "bool"),
 ];
+/// Some workloads have this column after those.
+pub const AT: (&str, &str) = ("at", "timestamptz");
 const ID: usize = 0;
 const PART: usize = 1;
 const A: usize = 2;
@@ -68,6 +70,8 @@ pub struct Tables {
     /// One value in this many is NULL. One NULL empties a `NOT IN`, so some workloads have hardly any.
     nulls: usize,
     is_crowded: bool,
+    /// If the tables have [`AT`], its values are up to a hundred times so many seconds after 1970.
+    time_unit: Option<usize>,
     changes: Vec<Change>,
 }
 
@@ -90,11 +94,22 @@ impl Tables {
             sizes,
             nulls,
             is_crowded,
+            time_unit: None,
             changes: vec![],
         };
         (0..3).for_each(|table| tables.fill(dice, table));
         tables.changes.clear();
         tables
+    }
+
+    pub fn add_times(&mut self, dice: &mut Dice, unit: usize) {
+        self.time_unit = Some(unit);
+        let mut all = std::mem::take(&mut self.all);
+        for table in &mut all {
+            table.columns.push(Column { name: AT.0.into(), ty: AT.1, is_indexed: false, distinct: 1000 });
+            table.rows.values_mut().for_each(|row| row.push(self.value(dice, COLUMNS.len())));
+        }
+        self.all = all;
     }
 
     fn value(&self, dice: &mut Dice, column: usize) -> Option<String> {
@@ -106,6 +121,12 @@ impl Tables {
             "tags" => [format!("{{{x},{y}}}"), format!("{{{x}}}"), "{}".into()][dice.below(3)].clone(),
             "doc" => format!(r#"{{"o": {x}, "k{y}": [true]}}"#),
             "done" => dice.pick(&["t", "f", "f"]).into(),
+            _ if let Some(unit) = self.time_unit.filter(|_| column == COLUMNS.len()) => {
+                let seconds = unit * dice.below(100);
+                let (hours, minutes, fraction) =
+                    (seconds / 3600, seconds / 60 % 60, dice.pick(&["", "", ".5"]));
+                format!("1970-01-01 {hours:02}:{minutes:02}:{:02}{fraction}+00", seconds % 60)
+            }
             _ => x.to_string(),
         };
         Some(value).filter(|_| !dice.one_in(self.nulls))
