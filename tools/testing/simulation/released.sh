@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../../.."
 RELEASE=4bf6f264
 # The release has no player of screens, and today's may not compile with it. This commit has one that does.
-PLAYER=HEAD
+PLAYER=def55bf0
 
 simulation=tools/testing/simulation
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
