@@ -103,6 +103,15 @@ pub fn find<'a>(claims: &'a Value, name: &str) -> Option<&'a Value> {
     if name.starts_with('/') { claims.pointer(name) } else { claims.get(name) }
 }
 
+/// The JSON pointer by which [`find`] finds the same claim.
+pub fn pointer(name: &str) -> String {
+    if name.starts_with('/') {
+        name.into()
+    } else {
+        format!("/{}", name.replace('~', "~0").replace('/', "~1"))
+    }
+}
+
 fn is_plain(value: &Value) -> bool {
     value.is_string() || value.is_boolean() || value.is_number() && !value.is_f64()
 }

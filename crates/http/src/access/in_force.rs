@@ -13,6 +13,7 @@ use sv_model::{Catalog, FileId, ShapeName, ShapesVersion};
 use sv_serve::{Serve, ShapesJudge};
 use tokio::time::timeout;
 
+use super::claims;
 use super::error::AccessError;
 use super::named::NamedShape;
 use super::quota::Limits;
@@ -115,7 +116,7 @@ struct State {
 }
 
 /// The shapes that a node refuses because they are contested.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Withheld {
     pub by_own_file: BTreeSet<String>,
     pub by_higher_revision: BTreeSet<String>,
@@ -316,6 +317,15 @@ impl ShapesInForce {
 
     pub(crate) fn limits(&self) -> Limits {
         self.judge.0.read().limits
+    }
+
+    /// The claims that the shapes use, as JSON pointers. A contested shape may use others, so there is then no answer.
+    pub(crate) fn claims(&self) -> Result<BTreeSet<String>, Problem> {
+        let State { current, unreadable, withheld, .. } = &*self.judge.0.read();
+        if unreadable.is_some() || *withheld != Withheld::default() {
+            return Err(Problem::Unavailable("this node cannot tell which shapes are in force"));
+        }
+        Ok(current.file.shapes.values().flat_map(|shape| shape.claims()).map(claims::pointer).collect())
     }
 
     /// Another node may already serve a shape that this one has yet to hear of, so it catches up before it says no.

@@ -138,13 +138,18 @@ impl NamedShape {
         if has_claim || *public { Permission::Named } else { Permission::NamedWithoutClaim }
     }
 
-    /// Whether a user can lose it and regain it with no trace in the log. Nobody loses their `sub`.
-    pub(crate) fn rests_on_a_claim(&self) -> bool {
+    /// The claims in its `params`, its subqueries and its `require`, as the file spells them.
+    pub(crate) fn claims(&self) -> impl Iterator<Item = &str> {
         let Definition { params, require, .. } = &self.definition;
         let used = params
             .iter()
             .filter_map(|it| if let Param::Claim(claim) = it { Some(&claim.name) } else { None });
-        used.chain(require.keys()).any(|name| !["sub", "/sub"].contains(&name.as_str()))
+        used.chain(require.keys()).map(String::as_str)
+    }
+
+    /// Whether a user can lose it and regain it with no trace in the log. Nobody loses their `sub`.
+    pub(crate) fn rests_on_a_claim(&self) -> bool {
+        self.claims().any(|name| !["sub", "/sub"].contains(&name))
     }
 
     pub fn queryable_columns(&self) -> Option<String> {

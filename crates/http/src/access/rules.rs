@@ -106,6 +106,12 @@ impl Access {
         tokens.verify(token.ok_or_else(missing)?).await
     }
 
+    /// The claims that the named shapes use. Any valid token may ask, since a 403 would name them too.
+    pub(crate) async fn claims_in_use(&self, token: Option<&str>) -> Result<BTreeSet<String>, Problem> {
+        self.verify_token(token).await?;
+        self.named.as_ref().ok_or_else(no_such_shape)?.shapes.claims()
+    }
+
     /// The shape is made from the file and the token on every request. A handle or an offset can only say
     /// where in that shape's stream to go on.
     pub(crate) async fn open_named(

@@ -208,6 +208,7 @@ impl Api {
             (&Method::GET | &Method::HEAD, "/status" | status::REPORT) => {
                 Box::pin(self.status(request)).await
             }
+            (&Method::GET | &Method::HEAD, "/v1/shapes") => Box::pin(self.claims(request)).await?,
             (_, path) if let Err(problem) = self.gate.check_path(path) => return Err(problem),
             (&Method::GET | &Method::HEAD | &Method::POST, _) => {
                 return self.ask(request).await.map(Routed::Shape);
@@ -226,6 +227,13 @@ impl Api {
         let (serve, ingest) = self.node.serving().ok_or(absent)?;
         let shapes = || Shapes::new(Arc::new(Admission::new(self.gate.clone(), serve)));
         Ok(self.serving.get_or_init(|| (shapes(), ingest)))
+    }
+
+    /// Tells a client by which claims a pending write may belong to another organization.
+    async fn claims(&self, request: Request) -> Result<Response, Problem> {
+        self.serving()?;
+        let claims = self.gate.access.claims_in_use(bearer_token(request.authorization.as_ref())).await?;
+        Ok(response::json(StatusCode::OK, &json!({ "claims": claims })))
     }
 
     async fn delete(&self, request: Request) -> Result<Response, Problem> {

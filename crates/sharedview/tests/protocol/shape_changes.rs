@@ -412,3 +412,23 @@ async fn metrics_and_logs_name_the_shape_and_show_no_secret() -> Result<()> {
     assert!(!engine.log().contains("private"));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_token_is_told_the_claims_that_the_shapes_in_force_use() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (file, flags) = file_of(LOOSE)?;
+    let engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    let claims = async || user(&engine).get("/v1/shapes").await.text().to_owned();
+    assert_eq!(claims().await, r#"{"claims":["/sub"]}"#);
+    assert_eq!(Client::new(engine.port()).get("/v1/shapes").await.status, 401);
+
+    let added = r#"
+        subqueries.titled = { sql = "title = $1", params = [{ claim = "/app/org" }] }
+        shapes.nested = { table = "tasks", where = "titled()", require = { "https://a/b~" = "staff" } }
+        shapes.chosen = { table = "tasks", where = "id = $1", params = [{ request = "task" }] }"#;
+    change(&engine, &file, &format!("{LOOSE}{added}"))?;
+    logs(&engine, "a new file of shapes is in force").await?;
+    assert_eq!(claims().await, r#"{"claims":["/app/org","/https:~1~1a~1b~0","/sub"]}"#);
+    Ok(())
+}
