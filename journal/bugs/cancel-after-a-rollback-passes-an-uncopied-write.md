@@ -17,3 +17,5 @@ A copy also has the same writer's earlier pending writes whose copies were refus
 ## Test
 
 In `clients/typescript/test/outbox.test.ts`: "a write whose copy the store refuses is in the next copy, so that nothing passes it".
+
+The copies, and this test, were [removed after `4bf6f264`](old-tab-overtakes-a-new-tabs-write.md#after-4bf6f264-removed).

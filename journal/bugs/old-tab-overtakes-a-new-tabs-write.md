@@ -31,3 +31,7 @@ The new calls of the store changed what each seed of `writes.test.ts` does. In s
 ## Second reading
 
 Another model read the copies against the code of `e2cbe868`, and found no crash that loses or repeats a write. By reading only, one can be lost if the store refuses its copy and takes the next one's, and the app cancels that after a rollback. That build never removes a copy, so after a rollback it reports a refused one at each start. The change to the judge drops only its demand that a right guess be missing. The stall after a rollback has an expected failure in `outbox.test.ts`, which reads the copy and does not run that build.
+
+## After `4bf6f264`: removed
+
+The copies and the announcements existed only so that `e2cbe868` could run beside a later client, and are gone, with their tests and the stall after a rollback. The client removes the copies that it finds. It migrates each record of format 1 once: it saves the writes in format 2, and then removes the record.

@@ -27,3 +27,7 @@ Let Ada save one write offline, and close the page. In one case she comes back w
 ## Tests
 
 They are in `clients/typescript/test`. `outbox.test.ts`: "a write of format 1 whose token was no JWT goes only with a user who has its writer", "if nobody has that writer, it is named, and a row for it releases the write", and "a write of format 1 waits for good if nothing shows whose it is", which is expected to fail. `tabs.test.ts`: "tabs with no `user` share no rows if their tokens differ and are no JWTs".
+
+## After `4bf6f264`: the app decides
+
+Such a write is listed in `writes.held`, without its arguments, to whoever is signed in, and can be released or cancelled. It delays no other write, and signing out does not erase it. The same holds for any write that was saved with neither a `user` nor a `sub`. The test is "if nobody has that writer, its writes are held without their arguments, and delay no others".

@@ -33,3 +33,7 @@ Two more ways were considered. Sending `user` for the API to compare, or holding
 A model found this while testing that remedy. The API refused the write under Ben's token, as it should. But the write had been saved with Ben's `sub`, so the client took it for another user's when Ada returned, and held it for good. Now a token also counts as the author's if its `sub` is what `author` gave. If the API's ids are not `sub`s, such a write still waits, with an error.
 
 The test is "with `author`, a stale `user` misfiles no write on a device that remembers nothing".
+
+## After `4bf6f264`: the client refuses to guess
+
+The two cases above are still alike, so the client now holds the write in both, unless `user` contains the token's `sub` or the app gives an `author`. The error says so, and the app can release the write. A device that `4bf6f264` had taught whom a `user` names goes on as before. The test is "a write waits if nothing shows that the token is its `user`'s, until the app releases it". Five other tests whose `user` was no `sub` now give an `author`.

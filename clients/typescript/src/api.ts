@@ -171,7 +171,7 @@ export interface Client {
   refresh(): Promise<void>
   /** Resolves when the store has the present state, and rejects if that write fails. */
   saved(): Promise<void>
-  /** Disconnects for good, and resolves when the last write to the store has ended. `erase` empties the store. */
+  /** Disconnects for good, and resolves when the last write to the store has ended. `erase` empties the store, or rejects. */
   close(options?: { erase?: boolean }): Promise<void>
 }
 

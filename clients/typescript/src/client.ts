@@ -159,6 +159,8 @@ export class LiveClient implements Client {
   async close({ erase = false } = {}): Promise<void> {
     const detached = this.#device?.close(erase)
     const writesClosed = this.#host.overlay?.close(erase)
+    // Their failures are thrown below, once all has been tried.
+    void Promise.allSettled([detached, writesClosed])
     this.#ownership.close()
     this.#closed.abort()
     this.#network.close()
@@ -170,7 +172,9 @@ export class LiveClient implements Client {
       this.#guard(() => listener(undefined))
     }
     await this.#restored
-    await Promise.all([detached ?? this.#saver?.close(erase), writesClosed])
+    const ends = [detached ?? this.#saver?.close(erase), writesClosed]
+    await Promise.allSettled(ends)
+    await Promise.all(ends)
   }
 
   /** For a device's store, `createWrites` and React. */

@@ -65,12 +65,12 @@ export class Ownership {
     dispatch({ type: "user", user: user && this.#user, isNewUser })
   }
 
-  /** Whether saved rows are known not to be this client's. A token that is not a JWT may only have been renewed. */
+  /** Whether saved rows are not known to be this client's. Another token that is no JWT may be another user's. */
   disowns({ account, claims }: Label): boolean {
     const { token } = this.#client
     this.identify()
     if (account && this.account) return account !== this.account
-    return claimsOf(token.text) !== undefined && claims !== undefined && claims !== token.claims
+    return token.text !== undefined && claims !== undefined && claims !== token.claims
   }
 
   /** The core is about to go on from these rows, or else from any that it has copied. It drops another user's itself. */

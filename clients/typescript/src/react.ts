@@ -133,7 +133,7 @@ export function useStatus(): ClientStatus {
   )
 }
 
-const NO_WRITES: WritesSnapshot = Object.freeze({ pending: Object.freeze([]) })
+const NO_WRITES: WritesSnapshot = Object.freeze({ pending: Object.freeze([]), held: Object.freeze([]) })
 
 /** All of the user's pending writes, and why they are not getting through. */
 export function useWrites(writes: Pick<Writes, "subscribe" | "snapshot">): WritesSnapshot {

@@ -1,7 +1,7 @@
 // The API's side of optimistic writes, for node-postgres. docs/client.md gives the same steps for other languages.
 
 import { Refusal, type SentWrite } from "./writes/api.js"
-import { isRejection, reasonFor, runHandler } from "./writes/handling.js"
+import { isDenial, isRejection, reasonFor, runHandler } from "./writes/handling.js"
 import { OtherIsolation } from "./writes/nesting.js"
 
 export { Refusal, type SentWrite }
@@ -26,12 +26,15 @@ const LOCK_TIME = "5s"
 /** How long Postgres keeps the transaction of a server that has frozen, and so holds up the writer's other requests. */
 const IDLE_TIME = "30s"
 const MAX_REASON = 300
+/** A write is refused once it has lacked the same privilege in so many requests, and for so long. */
+const [MAX_DENIALS, DENIAL_TIME] = [10, "30s"]
 
 /**
  * Applies a write unless it has been applied or refused before, and records that in the same transaction. Answer with any
  * 2xx when it resolves, and with a 5xx when it rejects, after which the client tries again.
  *
- * A handler refuses a write by throwing a `Refusal`, or by breaking one of the database's constraints.
+ * A handler refuses a write by throwing a `Refusal`, or by breaking one of the database's constraints. A missing
+ * privilege refuses it after 30 s.
  */
 export async function applyWrite(
   pool: Pool,
@@ -41,7 +44,7 @@ export async function applyWrite(
   /** The table of writers, as it is written in SQL. */
   table = "writers",
 ): Promise<void> {
-  const { writer, number, after, name, args, refusal } = write ?? {}
+  const { writer, number, after, name, args, refusal, madeAt } = write ?? {}
   if (!/^[\w-]{1,64}$/.test(writer ?? "") || !Number.isSafeInteger(number) || !Number.isSafeInteger(after)) {
     throw new TypeError("this is not a write: pass the request's body, parsed as JSON")
   }
@@ -79,10 +82,18 @@ export async function applyWrite(
     // The client forgets a write that is acknowledged, so a repeat too must wait for any synchronous standby.
     if (last >= number) return void (await database.query("COMMIT"))
     if (last < after) throw new Error(`write ${number} has come before write ${after}`)
+    if (reason === undefined && typeof madeAt === "number") {
+      const { rowCount } = await database.query(
+        `SELECT FROM ${table} WHERE user_id = $1 AND writer LIKE 'overtaking-%' AND writer <> 'overtaking-' || $2
+         AND extract(epoch FROM written_at) * 1000 > $3::numeric`,
+        [user, writer, madeAt],
+      )
+      if (rowCount) throw new Error("later writes have passed this one, so it waits for its user to release it")
+    }
     // This comes before the handler, which may take a role or a search path under which it would change nothing.
     const text = reason?.slice(0, MAX_REASON).replace(/[\0\p{Surrogate}]/gu, "\ufffd")
     const { rowCount } = await database.query(
-      `UPDATE ${table} SET number = $3, refusals = refusals || $4::jsonb WHERE user_id = $1 AND writer = $2
+      `UPDATE ${table} SET number = $3, refusals = refusals - 'denied' || $4::jsonb WHERE user_id = $1 AND writer = $2
        RETURNING set_config('lock_timeout', $5, true)`,
       [user, writer, number, JSON.stringify({ [number]: text }), settings.rows[0]!.former],
     )
@@ -109,10 +120,27 @@ export async function applyWrite(
       throw new Error("the write was rolled back, since a statement of its handler had failed")
   }
 
+  /** Counts a denial in the writer's row, since the next request may reach another server. Returns whether it has lasted. */
+  async function hasLasted(reason: string): Promise<boolean> {
+    const { rows } = await database.query(
+      `INSERT INTO ${table} AS it (user_id, writer, refusals)
+       VALUES ($1, $2, jsonb_build_object('denied', jsonb_build_object('what', $3::text, 'since', now(), 'count', 1)))
+       ON CONFLICT (user_id, writer) DO UPDATE SET refusals = CASE it.refusals #>> '{denied,what}'
+         WHEN $3::text THEN jsonb_set(it.refusals, '{denied,count}', to_jsonb((it.refusals #>> '{denied,count}')::int + 1))
+         ELSE it.refusals || excluded.refusals END
+       RETURNING CASE WHEN (refusals #>> '{denied,count}')::int >= $4
+         AND (refusals #>> '{denied,since}')::timestamptz <= now() - $5::interval THEN 'yes' END AS lasted`,
+      [user, writer, `${number} ${reason}`.slice(0, MAX_REASON), MAX_DENIALS, DENIAL_TIME],
+    )
+    return rows[0]!.lasted === "yes"
+  }
+
   try {
     await transact(refusal == null ? undefined : `${refusal}`, args).catch(async (error) => {
-      if (!(error instanceof Refusal) && !isRejection(error)) throw error
+      const isFinal = error instanceof Refusal || isRejection(error)
+      if (!isFinal && !isDenial(error)) throw error
       await database.query("ROLLBACK")
+      if (!isFinal && !(await hasLasted(reasonFor(error)).catch(() => false))) throw error
       await transact(error instanceof Refusal ? error.message : reasonFor(error), args)
     })
   } catch (error) {

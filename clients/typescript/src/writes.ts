@@ -2,6 +2,7 @@
 //
 //   writes/pending.ts                        which writes are pending
 //   writes/author.ts, present.ts             whose they are
+//   writes/organizations.ts, holds.ts        which of them must not be sent
 //   writes/outbox.ts, stored.ts, saved.ts    keeping them
 //   writes/sender.ts                         getting them to the API
 //   writes/writers.ts, floor.ts              which of them the rows include
@@ -27,7 +28,9 @@ export function createWrites<Guesses extends Record<string, Guess>>(
   if (!guesses || Object.values(guesses).some((guess) => typeof guess !== "function")) {
     throw new TypeError("`guesses` must have a function for each write, which may do nothing")
   }
-  if (!Array.isArray(organizationClaims)) throw new TypeError("`organizationClaims` must be an array of claims' names")
+  if (!Array.isArray(organizationClaims) || !organizationClaims.every((it) => isClaim(it?.claim ?? it))) {
+    throw new TypeError("`organizationClaims` must be an array of claims' names or JSON pointers")
+  }
   return lay(client as LiveClient, (parts) => {
     const { fetch = globalThis.fetch, user } = parts.options
     if (typeof writers === "object" && "url" in writers && !user) {
@@ -41,6 +44,9 @@ export function createWrites<Guesses extends Record<string, Guess>>(
     })
   }) as Writes as Writes<Guesses>
 }
+
+/** In a JSON pointer, `~` begins `~0` or `~1`. */
+const isClaim = (name: unknown) => typeof name === "string" && !/^\/?$|^\/.*~(?![01])/.test(name)
 
 function lay(client: LiveClient, make: (parts: ClientParts) => PendingWrites): PendingWrites {
   const parts = client.parts()

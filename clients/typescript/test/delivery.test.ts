@@ -135,13 +135,13 @@ const MUTANTS: Record<string, [RegExp, Patch]> = {
       "{ writer, number: number + (entry.sent = (entry.sent ?? -1) + 1), after, user,",
     ],
   ],
-  "writes go while the store is unread": [/overtook/, ["sender.ts", "this.outbox.error ??", ""]],
+  "writes go while the store is unread": [/overtook/, ["sender.ts", "this.outbox.isGivenUp ?", "true ?"]],
   "the store is read only once": [
     /overtook/,
     ["outbox.ts", "await stored.read(owners)", "await (this.once ??= stored.read(owners).catch(() => {}))"],
   ],
   "any token carries a write": [/another user/, ["pending.ts", "present.isForeign(entry) ||", ""]],
-  "claims are not compared": [/another organization/, ["present.ts", "claims.length > 0", "false"]],
+  "claims are not compared": [/another organization/, ["organizations.ts", "this.#verdict(path))", "false)"]],
   "a cancellation is not saved": [/was cancelled/, ["outbox.ts", "if (entry.time < Infinity)", "if (false)"]],
 }
 

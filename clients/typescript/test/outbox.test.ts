@@ -7,7 +7,7 @@ import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
 import type { ModelRow } from "./model/database.js"
 import { type Delivery, deliver, direct, offline, type Page, type Session, tokenFor } from "./model/delivery.js"
-import { ENGINE } from "./model/engine.js"
+import { ENGINE, PROXY } from "./model/engine.js"
 import { throughGateway, type World } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
@@ -32,6 +32,9 @@ async function goOnline(api: Delivery, expected: number[], time = 15_000) {
   assert.deepEqual(api.marks, expected)
 }
 
+const heldIn = ({ writes }: Page): string[] =>
+  writes.held.map(({ args, reason, claims }) => `${Object(args).mark} ${reason} ${claims}`.trim())
+
 // Whose a write is
 
 for (const [from, to, hasUser] of [
@@ -40,34 +43,132 @@ for (const [from, to, hasUser] of [
   [{ clinic: 1 }, { clinic: 2 }],
   [{ app: { companyId: 1, role: "a" } }, { app: { companyId: 2, role: "a" } }],
   [{ organization: ["acme"] }, { organization: ["rival"] }],
+  [{ clinic: 1 }, { clinic: 2 }, true],
+  [{ orgs: ["acme"] }, { orgs: ["rival", "acme"] }],
+  [{ "a/b~": 1 }, { "a/b~": 2 }],
+  [
+    { "a/b~": 1, a: { "b~": 0 } },
+    { "a/b~": 2, a: { "b~": 0 } },
+  ],
   [{ company_id: 1 }, { company_id: 2 }, true],
   [{ organization: { acme: {} } }, { organization: { rival: {} } }],
   [{ organization: { acme: { roles: ["a"] } } }, { organization: { rival: { roles: ["a"] } } }, true],
 ] as [Session, Session, boolean?][]) {
-  story(`a write under ${JSON.stringify(from)} waits under ${JSON.stringify(to)}`, async (api) => {
-    const page = await writeOffline(api, api.open({ ...ADA, ...from }, hasUser ? { user: () => "ada" } : {}))
-    page.become({ ...ADA, ...to })
-    await goOnline(api, [])
-    assert.match(`${page.writes.error}`, /organization/)
-    page.become({ ...ADA, ...from, role: "admin", email: "new", sid: "new", updatedAt: 5 })
-    await goOnline(api, [1])
-  })
+  story(
+    `a write under ${JSON.stringify(from)} waits under ${JSON.stringify(to)}${hasUser ? " with `user`" : ""}`,
+    async (api, world) => {
+      world.engine.claims = [
+        "/sub",
+        "/org_id",
+        "/clinic",
+        "/app/companyId",
+        "/organization",
+        "/company_id",
+        "/orgs/0",
+        "/a~1b~0",
+      ]
+      const page = await writeOffline(api, api.open({ ...ADA, ...from }, hasUser ? { user: () => "ada" } : {}))
+      page.become({ ...ADA, ...to })
+      await goOnline(api, [])
+      assert.match(`${page.writes.error}`, /organization/)
+      page.become({ ...ADA, ...from, role: "admin", email: "new", sid: "new", updatedAt: 5 })
+      await goOnline(api, [1])
+    },
+  )
 }
 
-story("a claim that differs in every token holds no write, nor does one that the app leaves out", async (api) => {
+story("a claim that no shape uses holds no write, whether it changes at each call or at a renewal", async (api) => {
   let count = 0
   const page = await writeOffline(api, api.open(ADA, { token: () => tokenFor({ ...ADA, count: count++ }) }))
   await goOnline(api, [1])
   page.crash()
-  ;(await writeOffline(api, api.open({ ...ADA, theme: "dark" }))).crash()
-  api.open({ ...ADA, theme: "light" }, {}, { organizationClaims: ["company"] })
+  ;(await writeOffline(api, api.open({ ...ADA, refreshTokenHash1: "a" }))).crash()
+  const next = api.open({ ...ADA, refreshTokenHash1: "b" })
   await goOnline(api, [1, 2])
+  assert.deepEqual([page.told, next.told], [[], []])
+})
+
+story("a write under other claims waits for the engine's answer, and not for an earlier one", async (api, world) => {
+  let isDown = false
+  const fetch: typeof world.engine.fetch = (url, init) =>
+    isDown && url.endsWith("/v1/shapes") ? offline() : world.engine.fetch(url, init)
+  ;(await writeOffline(api, api.open({ ...ADA, clinic: 1 }))).crash()
+  ;[isDown, world.engine.claims] = [true, ["/clinic"]]
+  const page = api.open({ ...ADA, clinic: 2 }, { fetch })
+  await goOnline(api, [])
+  assert.match(`${page.writes.error}`, /has yet to say which claims.*fetch failed/)
+  isDown = false
+  await goOnline(api, [])
+  assert.deepEqual(heldIn(page), ["1 organization /clinic"])
+})
+
+story("a device that starts offline remembers which claims count", async (api, world) => {
+  ;(await writeOffline(api, api.open({ ...ADA, company: "acme", hash: 1 }))).crash()
+  const pages = ["acme", "rival"].map((company) =>
+    api.open({ ...ADA, company, hash: 2 }, { fetch: offline, transport: "sse" }),
+  )
+  await world.run()
+  assert.deepEqual(pages.map(heldIn), [[], ["1 organization /company"]])
+})
+
+story("a held write is listed, and is released only into the organization that is shown", async (api, world) => {
+  const page = await writeOffline(api, await writeOffline(api, api.open({ ...ADA, company: "acme" })))
+  page.become({ ...ADA, company: "rival" })
+  await world.run()
+  assert.deepEqual(heldIn(page), ["1 organization /company", "2 organization /company"])
+  page.writes.release(page.writes.held[0]!.id)
+  assert.deepEqual(heldIn(page), ["2 organization /company"])
+  page.become({ ...ADA, company: "third" })
+  await world.run()
+  await goOnline(api, [])
+  page.become({ ...ADA, company: "rival" })
+  await goOnline(api, [1])
+  page.cancel(2)
+  await goOnline(api, [1])
+  assert.deepEqual([api.applied[0]!.company, page.pending, heldIn(page), api.stored], ["rival", [], [], []])
+})
+
+for (const [how, why] of [
+  ["a query goes through a proxy", /your own server.*organizationClaims/],
+  ["the engine names no claims", /GET \/v1\/shapes.*organizationClaims/],
+] as const) {
+  story(`if ${how}, any claim holds a write until the app names its own`, async (api, world) => {
+    const open = (claims: object, more = {}) => api.open({ ...ADA, ...claims }, { user: () => "ada" }, more)
+    if (how.includes("engine")) world.engine.claims = undefined
+    const first = open({ clinic: 1, hash: 1 })
+    // No later page opens it.
+    if (how.includes("proxy")) first.tab.client.query({ url: `${PROXY}/mine` })
+    ;(await writeOffline(api, first)).crash()
+    const second = open({ clinic: 2, hash: 2, sid: 2 })
+    await goOnline(api, [])
+    assert.deepEqual(heldIn(second), ["1 organization /clinic,/hash"])
+    assert.match(`${second.told}`, why)
+    open({ clinic: 2, hash: 2 }, { organizationClaims: ["clinic"] })
+    await goOnline(api, [])
+    open({ clinic: 1, hash: 2 }, { organizationClaims: ["clinic"] })
+    await goOnline(api, [1])
+  })
+}
+
+story("a claim that the app names and no token has is an error, unless it is optional", async (api) => {
+  const open = (clinic: number, claim: string | { claim: string; optional: true }) =>
+    api.open({ ...ADA, clinic }, {}, { organizationClaims: [claim] })
+  const first = await writeOffline(api, open(1, "klinic"))
+  assert.match(`${first.told}`, /^TypeError: `organizationClaims` names klinic/)
+  first.crash()
+  const second = open(2, "klinic")
+  await goOnline(api, [])
+  assert.match(`${second.writes.error}`, /names klinic/)
+  const third = open(2, { claim: "klinic", optional: true })
+  await goOnline(api, [1])
+  assert.deepEqual(third.told, [])
+  for (const claim of ["", "/", "/a~2", 7 as never]) assert.throws(() => open(1, claim), /names or JSON pointers/)
 })
 
 story("with `user`, a write outlasts a change of issuer if the app leaves that claim out", async (api) => {
   const user = () => "ada"
   ;(await writeOffline(api, api.open({ ...ADA, theme: "dark", iss: "old" }, { user }))).crash()
-  api.open({ ...ADA, theme: "light", iss: "new" }, { user }, { organizationClaims: ["company"] })
+  api.open({ ...ADA, theme: "light", iss: "new" }, { user }, { organizationClaims: [] })
   await goOnline(api, [1])
 })
 
@@ -91,11 +192,25 @@ story("a tab with an older token sends another tab's write only if it has the sa
   await goOnline(api, [1, 2])
 })
 
-story("the app can name a claim that would not count, at any depth", async (api) => {
-  const page = api.open({ ...ADA, app: { scope: "acme" } }, {}, { organizationClaims: ["app.scope"] })
-  ;(await writeOffline(api, page)).become({ ...ADA, app: { scope: "rival" } })
-  await goOnline(api, [])
-})
+for (const [name, claimsFor] of [
+  ["app.scope", (scope) => ({ app: { scope } })],
+  ["/app/scope", (scope) => ({ app: { scope } })],
+  ["/app", (scope) => ({ app: { scope } })],
+  ["https://app.test/org", (org) => ({ "https://app.test/org": org })],
+  ["/https:~1~1app.test~1a~0b/id", (id) => ({ "https://app.test/a~b": { id } })],
+] as [string, (organization: string) => object][]) {
+  story(`the app can add the claim ${name} to those of the shapes`, async (api) => {
+    const home = { ...ADA, company: "acme", ...claimsFor("acme") }
+    const page = await writeOffline(api, api.open(home, {}, { organizationClaims: [name] }))
+    assert.deepEqual(page.told, [])
+    for (const other of [claimsFor("rival"), { company: "rival" }]) {
+      page.become({ ...home, ...other })
+      await goOnline(api, [])
+    }
+    page.become({ ...home, hash: 1 })
+    await goOnline(api, [1])
+  })
+}
 
 for (const [kind, tokenOf] of Object.entries({
   "with no `sub`": (role: string) => sign("key", { role }),
@@ -112,6 +227,25 @@ for (const [kind, tokenOf] of Object.entries({
     )
   })
 }
+
+story(
+  "with no `sub`, a write outlasts a renewal, and is not shown to a user whom the shapes tell apart",
+  async (api, world) => {
+    world.engine.claims = ["/user_id"]
+    const open = (user_id: string, hash: number) => api.open(ADA, { token: sign("key", { user_id, hash }) })
+    const first = await writeOffline(api, open("ada", 1))
+    first.crash()
+    const pages = ["ada", "ben"].map((user) => open(user, 2))
+    await world.run(3000)
+    assert.deepEqual(
+      pages.map((page) => [page.pending, heldIn(page)]),
+      [
+        [[1], []],
+        [[], []],
+      ],
+    )
+  },
+)
 
 story("a write that is made while the organization changes is not filed in the new one", async (api, world) => {
   let session = { ...ADA, company: "acme" }
@@ -141,20 +275,21 @@ for (const how of ["lapsed", "offline", "offline on a later visit"]) {
   story(`a write that was made ${how} is not given to the user who signs in in another tab`, async (api, world) => {
     let cookie: Session | undefined = how === "offline" ? undefined : ADA
     const options = { user: () => "first@example.com", token: async () => (cookie ? tokenFor(cookie) : offline()) }
-    let page = api.open(ADA, options)
+    const open = () => api.open(ADA, options, { author: () => "ada" })
+    let page = open()
     await world.run()
     cookie = how === "lapsed" ? {} : undefined
     if (how === "lapsed") page.become(ADA)
     else {
       page.crash()
-      page = api.open(ADA, options)
+      page = open()
     }
     await writeOffline(api, page)
     cookie = BEN
     await goOnline(api, [], 30_000)
-    assert.match(`${page.writes.error}`, /another user/)
+    assert.match(`${page.writes.error}`, how === "offline" ? /401/ : /another user/)
     cookie = ADA
-    if (how === "offline") api.open(ADA, options)
+    if (how === "offline") open()
     else page.become(ADA)
     await goOnline(api, [1], 30_000)
     api.judge()
@@ -171,7 +306,7 @@ story("a write is not given to the user of a first token that came late", async 
   await writeOffline(api, page)
   await goOnline(api, [])
   cookie = ADA
-  api.open(ADA, options)
+  api.open(ADA, options, { author: () => "ada" })
   await goOnline(api, [1])
   api.judge()
 })
@@ -179,17 +314,29 @@ story("a write is not given to the user of a first token that came late", async 
 story(
   "a page makes no write if its `user` had another `sub`, and the next is not held up by that one's",
   async (api, world) => {
-    const options = { user: () => 7 }
-    ;(await writeOffline(api, api.open(ADA, options))).crash()
-    const torn = api.open(BEN, options)
+    ;(await writeOffline(api, api.open(ADA, { user: () => 7 }, { author: () => "ada" }))).crash()
+    const torn = api.open(BEN, { user: () => 7 }, { author: () => "id" })
     await world.run()
-    await assert.rejects(torn.write().saved, /another user/)
+    await Promise.all([assert.rejects(torn.write().saved, /another user/), world.run()])
     torn.crash()
-    const next = await writeOffline(api, api.open(BEN, options))
+    const next = await writeOffline(api, api.open(BEN, { user: () => 7 }, { author: () => "ben" }))
     await goOnline(api, [3])
     assert.match(`${next.pending} ${next.writes.error}`, /^1 .*another user/)
   },
 )
+
+story("a write waits if nothing shows that the token is its `user`'s, until the app releases it", async (api) => {
+  const stale = api.open(ADA, { user: () => 7, token: () => tokenFor(BEN) })
+  stale.write()
+  await goOnline(api, [])
+  assert.match(`${heldIn(stale)} ${stale.told}`, /^1 user .*give createWrites an `author`/)
+  stale.crash()
+  const page = api.open(ADA, { user: () => 7 })
+  await goOnline(api, [])
+  page.writes.release(page.writes.held[0]!.id)
+  await goOnline(api, [1])
+  api.judge()
+})
 
 story("with `author`, a stale `user` misfiles no write on a device that remembers nothing", async (api) => {
   const open = (cookie: Session) =>
@@ -216,7 +363,7 @@ story("a write is not given to the user of rows that another tab has fetched wit
 
 story("writes go on if the app names its next user before it has their token", async (api, world) => {
   let user = 1
-  const page = api.open(ADA, { user: () => user })
+  const page = api.open(ADA, { user: () => user }, { author: () => ["", "ada", "ben"][user] })
   await world.run()
   user = 2
   page.become({})
@@ -270,8 +417,8 @@ story("writes go on when the app gains a `user`, and are reported under another 
 })
 
 story("a write that waits for another issuer can be cancelled, and then holds up no other", async (api, world) => {
-  ;(await writeOffline(api, api.open({ ...ADA, iss: "old" }, { user: () => 7 }))).crash()
-  const page = api.open({ ...ADA, iss: "new" }, { user: () => 7 })
+  ;(await writeOffline(api, api.open({ ...ADA, iss: "old" }, { user: () => "ada" }))).crash()
+  const page = api.open({ ...ADA, iss: "new" }, { user: () => "ada" })
   await world.run()
   page.cancel(1)
   page.write()
@@ -410,6 +557,34 @@ story("a cancellation outlasts its write if the store fails during an erasure", 
   await goOnline(api, [])
 })
 
+for (const kept of ["rows ", "writes at", "writes user"]) {
+  story(`signing out rejects if "${kept}…" cannot be erased, and can be tried again`, async (api, world) => {
+    const [{ records }, page] = [api.browser, await writeOffline(api, api.open(ADA, { user: () => "ada" }))]
+    const write = records.write.bind(records)
+    records.write = (owner, ...given) => (owner.startsWith(kept) ? offline() : write(owner, ...given))
+    assert.deepEqual(page.pending, [1])
+    await Promise.all([assert.rejects(page.tab.client.close({ erase: true })), world.run()])
+    const others = [...records.byOwner.keys()].filter((owner) => !owner.startsWith(kept))
+    assert.deepEqual(others, [])
+    records.write = write
+    await Promise.all([page.tab.client.close({ erase: true }), world.run()])
+    assert.deepEqual([...records.byOwner.keys()], [])
+  })
+}
+
+story("`refresh` rejects while the rows of a user who has signed out cannot be erased", async (api, world) => {
+  const [{ records }, page] = [api.browser, api.open(ADA)]
+  const hasRows = () => [...records.byOwner.keys()].some((owner) => /^rows .*ada/.test(owner))
+  await world.run()
+  records.before = offline
+  page.session = {}
+  await Promise.all([assert.rejects(page.tab.client.refresh(), /fetch failed/), world.run()])
+  assert(hasRows())
+  records.before = () => {}
+  await Promise.all([page.tab.client.refresh(), world.run()])
+  assert(!hasRows())
+})
+
 story("an open tab delivers its writes although the browser has emptied the store", async (api) => {
   await writeOffline(api, api.open(ADA))
   api.browser.records.byOwner.clear()
@@ -463,7 +638,7 @@ story("a write that a failover has undone is not covered by a later one's number
 
 for (const call of ["owners", "read"] as const) {
   story(
-    `no write is sent while the store's \`${call}\` fails, and none goes first if the clock was set back`,
+    `a write waits a while for a store whose \`${call}\` fails, and none goes first if the clock was set back`,
     async (api, world) => {
       const { records } = api.browser
       ;(await writeOffline(api, api.open(ADA))).crash()
@@ -471,13 +646,57 @@ for (const call of ["owners", "read"] as const) {
       Object.assign(records, { [call]: () => Promise.reject(new Error("locked")) })
       const page = api.open(ADA)
       page.write()
-      await goOnline(api, [], 60_000)
+      await goOnline(api, [], 18_000)
       assert.match(`${page.writes.error}`, /until the store can be read.*locked/)
       Reflect.deleteProperty(records, call)
       await goOnline(api, [1, 2])
       assert.equal(page.writes.error, undefined)
     },
   )
+}
+
+/** Has the API record the time of each write by a clock that is so far ahead of the device's. */
+function withTimes(api: Delivery, lead: number): typeof direct {
+  return (apply, { writer }) =>
+    apply().finally(() =>
+      api.browser.world.database.commit(({ writers: { rows } }) => {
+        const written_at = new Date(Date.now() + lead).toISOString()
+        for (const [key, row] of rows) if (key.endsWith(` ${writer}`)) rows.set(key, { ...row, written_at } as ModelRow)
+      }),
+    )
+}
+
+for (const [call, isReloaded, setBack] of [
+  ["owners", false, 0],
+  ["owners", true, 0],
+  ["read", true, DAY],
+] as const) {
+  const name = `if \`${call}\` fails for good, a new write goes, and the saved ones that it has passed are held`
+  story(`${name}${isReloaded ? " after a reload" : ""}`, async (api, world) => {
+    const { records } = api.browser
+    ;(await writeOffline(api, await writeOffline(api, api.open(ADA)))).crash()
+    world.clock.now -= setBack
+    const fail = () => Promise.reject(new Error("Encountered full disk while opening backing store"))
+    Object.assign(records, { [call]: fail, write: fail })
+    let page = api.open(ADA)
+    api.route = withTimes(api, setBack)
+    await Promise.all([page.write().confirmed, world.run(30_000)])
+    assert.match(`${api.marks} ${page.writes.error} ${page.told}`, /^3 undefined .*writes are sent without it/)
+    if (isReloaded) page.crash()
+    for (const name of [call, "write"]) Reflect.deleteProperty(records, name)
+    if (isReloaded) page = api.open(ADA)
+    // The saved rows know nothing of it, and the API is quicker than the engine.
+    await world.clock.pass(3000)
+    await world.run(15_000)
+    assert.deepEqual([api.marks, heldIn(page)], [[3], ["1 overtaken", "2 overtaken"]])
+    assert.match(`${page.told}`, /later ones were sent/)
+    page.write()
+    await goOnline(api, [3, 4])
+    page.cancel(1)
+    page.writes.release(page.writes.held.at(-1)!.id)
+    await goOnline(api, [3, 4, 2])
+    assert.deepEqual([page.pending, api.stored], [[], []])
+  })
 }
 
 story("a write follows that of a tab which has told nobody of it", async (api) => {
@@ -540,9 +759,9 @@ story("writes are sent, and not said to be saved, if damage keeps the store from
   const page = api.open(ADA)
   page.write()
   await goOnline(api, [1], 30_000)
-  await Promise.all([assert.rejects(page.write().saved, /damaged/), world.run()])
+  await Promise.all([assert.rejects(page.write().saved, /malformed/), world.run()])
   await goOnline(api, [1, 2])
-  assert.match(`${page.told}`, /the store is damaged/)
+  assert.match(`${page.told}`, /the store cannot be read/)
 })
 
 story("two tabs that cannot save do not keep each other trying", async (api, world) => {
@@ -715,6 +934,11 @@ for (const format of [1, 2]) {
     const personal = format === 1 ? [1, 2] : [1]
     const page = api.open(ADA)
     await goOnline(api, personal)
+    assert.deepEqual(
+      api.stored.filter((owner) => !owner.startsWith("writes at ")),
+      [],
+      "a record was not migrated",
+    )
     page.become({ ...ADA, org_id: "acme", role: "admin" })
     await goOnline(api, [...personal, 3, 4])
     api.open({ ...BEN, org_id: "acme" }, { user: () => "ben" })
@@ -769,102 +993,90 @@ story("a write of format 1 whose token was no JWT goes only with a user who has 
   const told: unknown[] = []
   const his = openThroughGateway(api, "ben", told)
   await goOnline(api, [1])
-  assert.match(`${his.pending}${told}`, /^Error: the device has pending writes/)
+  assert.match(`${his.pending}${his.held}${told.slice(1)}`, /^Error: the device has pending writes/)
   openThroughGateway(api, "ada")
   await goOnline(api, [1, 2])
   assert.equal(api.applied[1]!.sub, "ada")
 })
 
-story("if nobody has that writer, it is named, and a row for it releases the write", async (api, world) => {
-  saveInFormat1(api, OPAQUE, 1, "[null,null]")
-  const told: unknown[] = []
-  openThroughGateway(api, "ada", told)
-  await goOnline(api, [])
-  const [, writer = "none"] = /Their writers: (\S+)$/.exec(`${told}`) ?? []
-  world.database.commit(({ writers }) => {
-    writers.rows.set(`ada ${writer}`, { id: "1", owner: "ada", writer, number: "0", refusals: "{}" } as ModelRow)
-  })
+story("if nobody has that writer, its writes are held without their arguments, and delay no others", async (api) => {
+  saveInFormat1(api, OPAQUE, 7, "[null,null]")
+  const page = api.open(ADA)
+  page.write()
   await goOnline(api, [1])
+  assert.deepEqual([heldIn(page), page.pending], [["undefined unknown"], []])
+  assert.match(`${page.told}`, /^Error: .*nothing shows whose it is$/)
+  page.erase()
+  await api.browser.world.run()
+  const writes = openThroughGateway(api, "ben")
+  await goOnline(api, [1])
+  writes.release(writes.held[0]!.id)
+  await goOnline(api, [1, 7])
+  assert.deepEqual([api.applied[1]!.sub, writes.held, api.stored], ["ben", [], []])
 })
 
-story("a tab of the build of format 1 is told to wait for each write of format 2", async (api) => {
-  const heard: { writer: string; number: number; tenant?: string }[] = []
-  const { tab } = api.open(BEN)
-  const name = `sharedview "app" writes ${ENGINE} [null,"ada"] `
-  api.browser.channels.add({ name, tab, onmessage: ({ data }) => heard.push(...JSON.parse(`${data}`).writes) })
-  await writeOffline(api, await writeOffline(api, api.open(ADA)))
-  await goOnline(api, [1, 2])
-  // That build sends no write whose `tenant` is not its token's, nor any later one until the writer's row has that number.
-  const [{ writer } = {}] = api.browser.world.database.result({ name: "writers", user: "ada" })
-  assert.deepEqual(
-    heard.map((it) => [it.writer, it.number, /^[^/].*reload/.test(`${it.tenant}`)]),
-    [1, 2].map((number) => [writer, number, true]),
-  )
-  tab.crash()
+story("cancelling such a write does not make its writer the user's", async (api, world) => {
+  saveInFormat1(api, OPAQUE, 1, "[null,null]")
+  const page = api.open(ADA)
+  await world.run()
+  await Promise.all([page.writes.cancel(page.writes.held[0]!.id), goOnline(api, [])])
+  const next = api.open(ADA)
+  await goOnline(api, [])
+  assert.deepEqual([heldIn(page), heldIn(next), world.database.result({ name: "writers", user: "ada" })], [[], [], []])
 })
+
+for (const failing of ["writes at", `writes ${ENGINE}`]) {
+  story(`a write of format 1 is delivered once if its migration fails at "${failing}…"`, async (api, world) => {
+    const { records } = api.browser
+    const write = records.write.bind(records)
+    saveInFormat1(api, `${ENGINE} [null,"ada"]`, 1)
+    records.write = (owner, ...given) => (owner.startsWith(failing) ? offline() : write(owner, ...given))
+    const pages = [api.open(ADA), api.open(ADA)]
+    await goOnline(api, [1])
+    for (const page of pages) page.crash()
+    records.write = write
+    api.open(ADA)
+    await world.run(15_000)
+    assert.deepEqual([api.marks, api.stored], [[1], []])
+  })
+}
 
 story(
-  "a build of format 1 that starts later finds a copy of each pending write, and of no other",
+  "what `4bf6f264` saved is shown offline, and is delivered once, each write in its organization",
   async (api, world) => {
-    const { byOwner } = api.browser.records
-    // It reads all the records of format 1 that have its prefix.
-    const found = () =>
-      [...byOwner]
-        .filter(([owner, it]) => owner.startsWith(`writes ${ENGINE} [null,"ada"] `) && it.get("head")!.startsWith("{"))
-        .flatMap(([, record]) => JSON.parse(record.get("head")!).writes as { number: number; tenant: string }[])
-        .map(({ number, tenant }) => [number, /^[^/].*reload/.test(tenant)].join())
-    ;(await writeOffline(api, await writeOffline(api, api.open(ADA)))).crash()
-    assert.deepEqual(found(), ["1,true", "2,true"])
-    const copies = structuredClone([...byOwner].filter(([owner]) => owner.endsWith(" copy")))
-    const page = api.open(ADA)
-    await goOnline(api, [1, 2])
-    assert.deepEqual(found(), [])
-    // As if a tab had crashed between the removals of a record and of its copy.
-    for (const [owner, record] of copies) byOwner.set(owner, record)
-    await writeOffline(api, page)
-    assert.deepEqual([found(), page.pending], [["1,true"], [3]])
-    page.erase()
+    const recorded = JSON.parse(readFileSync(new URL("recorded/store-4bf6f264.json", import.meta.url), "utf8"))
+    for (const [owner, record] of Object.entries<object>(recorded))
+      api.browser.records.byOwner.set(owner, new Map(Object.entries(record)))
+    // That build saved no role and no address, and listed only the names under `organization`.
+    world.engine.claims = ["/sub", "/company", "/role", "/email", "/organization"]
+    const acme = {
+      ...ADA,
+      company: "acme",
+      role: "member",
+      email: "a@test",
+      organization: { acme: { roles: ["a"] } },
+      hash: 1,
+    }
+    api.route = offline
+    const first = api.open(acme, { fetch: offline, transport: "sse" })
+    const mine = first.tab.query("mine")
     await world.run()
-    assert.deepEqual(found(), [])
+    assert.deepEqual([mine.status, mine.rows.length > 0, first.pending], ["behind", true, [1, 2, 3]])
+    first.crash()
+    const page = api.open({ ...acme, organization: { rival: { roles: ["a"] } } })
+    await goOnline(api, [])
+    page.become({ ...acme, hash: 2 })
+    await goOnline(api, [1, 3])
+    api.open(BEN, { user: () => 7 })
+    await goOnline(api, [1, 3, 4], 30_000)
+    assert.deepEqual([api.applied.map(({ sub }) => sub), api.stored], [["ada", "ada", "ben"], []])
   },
 )
-
-story("a write whose copy the store refuses is in the next copy, so that nothing passes it", async (api) => {
-  const { records } = api.browser
-  const copied = () =>
-    [...records.byOwner]
-      .filter(([owner]) => owner.endsWith(" copy"))
-      .flatMap(([, record]) => JSON.parse(record.get("head")!).writes as { number: number }[])
-      .map(({ number }) => number)
-  const { before } = records
-  records.before = (given) => assert(!given.get("head")?.startsWith('{"format":1,"writes"'), "the disk is full")
-  const page = await writeOffline(api, api.open(ADA))
-  assert.deepEqual(copied(), [])
-  records.before = before
-  await writeOffline(api, await writeOffline(api, page))
-  assert.deepEqual(copied(), [1, 2, 3])
-  await goOnline(api, [1, 2, 3])
-  assert.deepEqual(copied(), [])
-})
 
 // What is still open
 
 const openStory = (name: string, reason: RegExp, tell: Parameters<typeof story>[1]) =>
   knownIssue(name, reason, () => deliver(3, SCRIPT, tell))
-
-openStory("a stale `user` is believed on a device that remembers nothing", /as another user/, async (api, world) => {
-  api.open(ADA, { user: () => 7, token: () => tokenFor(BEN) }).write()
-  await world.run(15_000)
-  api.judge()
-})
-
-openStory("after a rollback, the build of format 1 can send a newer build's write", /waits for/, async (api) => {
-  ;(await writeOffline(api, api.open(ADA))).crash()
-  const texts = Array.from(api.browser.records.byOwner.values(), (record) => record.get("head")!)
-  const [write] = JSON.parse(texts.find((text) => text.startsWith('{"format":1,"writes":[{'))!).writes
-  // That build sends a write only if it names no organization, or the token's. Later writes wait behind it.
-  assert.equal(write.tenant, undefined, "the write waits for an organization that no token has")
-})
 
 openStory("a wrong digit in a write of format 1 goes unseen", /other values/, async (api, world) => {
   const record = saveInFormat1(api, `${ENGINE} [null,"ada"]`, 1)
@@ -872,13 +1084,6 @@ openStory("a wrong digit in a write of format 1 goes unseen", /other values/, as
   api.open(ADA)
   await world.run(15_000)
   assert.deepEqual(api.marks, [], "it was applied with other values")
-})
-
-openStory("a write of format 1 waits for good if nothing shows whose it is", /never delivered/, async (api, world) => {
-  saveInFormat1(api, OPAQUE, 1, "[null,null]")
-  openThroughGateway(api, "ada")
-  await world.run(15_000)
-  assert.deepEqual(api.marks, [1], "it is never delivered")
 })
 
 for (const [company, status] of [

@@ -721,8 +721,26 @@ tabStory("tabs with no `user` share no rows if their tokens differ and are no JW
   for (const tab of tabs) tab.crash()
   // The judge of the store could not tell whose the rows are.
   browser.records.after = () => {}
+  const told: unknown[] = []
   for (const sub of ["ada", "ben"]) {
-    browser.open(sub, ["mine"], throughGateway(browser.world, sub))
+    browser.open(sub, ["mine"], { ...throughGateway(browser.world, sub), onError: (error) => told.push(error) })
     await browser.agrees(7000)
   }
+  assert.match(`${told}`, /^(TypeError: the token is no JWT[^`]*`user`,?){2}$/)
+})
+
+tabStory("with no `user`, saved rows are not shown under another token that is no JWT", async (browser, ...tabs) => {
+  for (const tab of tabs) tab.crash()
+  browser.records.after = () => {}
+  const ada = browser.open("ada", ["mine"], { ...throughGateway(browser.world, "ada"), onError() {} })
+  await browser.agrees(7000)
+  await Promise.all([ada.client.close(), browser.world.run()])
+  ada.crash()
+  const fetch = () => Promise.reject(new TypeError("fetch failed"))
+  const ben = browser.open("ben", [], { token: "session-ben", fetch, transport: "sse", onError() {} })
+  const mine = ben.client.query("mine")
+  await browser.world.run()
+  assert.deepEqual([mine.status, mine.rows], ["loading", []])
+  const { client } = browser.open("ben", [], { token: undefined })
+  assert.throws(() => client.query("mine"), /give createClient a `user`/)
 })

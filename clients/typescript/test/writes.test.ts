@@ -18,7 +18,7 @@ const [FIRST, COUNT] = [Number(process.env.SEED ?? 0), Number(process.env.SEEDS 
 const seeds = [...Array.from({ length: COUNT }, (_, index) => FIRST + index), 43, 103, 331, 697]
 const offline = () => Promise.reject(new TypeError("fetch failed"))
 const savedWrites = ({ browser }: App) =>
-  [...browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor|copy)$/.test(it))
+  [...browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor|claims)$/.test(it))
 
 async function inApp(seed: number, script: string, use: (app: App, world: World) => Promise<void>): Promise<number> {
   const world = new World(seed)
@@ -423,6 +423,7 @@ story(
 
 story("a write waits for its own organization, whatever the token's other claims", async (app, first, id, world) => {
   first.tab.crash()
+  world.engine.claims = ["/sub", "/app/org_id"]
   let token = tokenOf("ada", { app: { org_id: 1 } })
   const { route } = app
   const { tab, writes, queries } = app.open("ada", { token: () => token, onError: () => {} })

@@ -45,7 +45,7 @@ export interface Attachment {
   published(publication: Publication): void
   /** The app has called `refresh`. */
   refreshed(): void
-  /** Resolves when the rows of all former users have been erased. */
+  /** Resolves when the rows of all former users have been erased, and rejects if some are left. */
   erased(): Promise<unknown>
   saved(): Promise<void>
   close(erase: boolean): Promise<void>

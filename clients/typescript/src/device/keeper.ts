@@ -4,7 +4,7 @@
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
 import { claimsOf, hasSubject, outlastsRenewal, rightsOf } from "../identity.js"
-import { isProxied, urlOf } from "../keys.js"
+import { isPersonal, isProxied, urlOf } from "../keys.js"
 import { backOff, type Timer } from "../timing.js"
 import { type Author, authorOf, differences, isRestless, names } from "../writes/author.js"
 import type { Attachment, ClientParts, DeviceStore, Publication } from "./attachment.js"
@@ -20,6 +20,8 @@ const PROMPT_TIME = 5000
 const AGREEING_TIME = 4000
 /** How often a tab that has a group of its own looks whether the others have gone, or have its claims. */
 const RETURNING_INTERVAL = 1000
+
+const NEEDS_USER = "only your server knows whose rows these are: to save them, give createClient a `user`"
 
 const mayChooseRows = (path: string) => outlastsRenewal(path.slice(1))
 
@@ -57,6 +59,10 @@ class Keeper implements Attachment {
   #user?: string
   /** The end of all former sessions. */
   #ended: Promise<unknown> = Promise.resolve()
+  /** The erasures that have failed, by the owner or the user whose rows are left. */
+  readonly #owed = new Map<string, () => Promise<unknown>>()
+  /** What stands for the claims of a token that is no JWT. */
+  #privateName?: string
   /** The last session, if it ended only because the user's claims changed. Signing out must still erase it. */
   #former?: Session
   #binding?: Binding
@@ -89,9 +95,9 @@ class Keeper implements Attachment {
   }
 
   opening(key: QueryKey) {
-    if (isProxied(key) && !this.client.options.user) {
-      throw new TypeError("only your proxy knows whose rows these are: to save them, give createClient a `user`")
-    }
+    const { token, user } = this.client.options
+    // With no token, a gateway may add one by a cookie.
+    if (!user && (isProxied(key) || (isPersonal(key) && !token))) throw new TypeError(NEEDS_USER)
     if (isProxied(key) && this.device.tabs && !/^(\/|https?:)/i.test(urlOf(key))) {
       throw new TypeError("another tab may fetch this query, so its `url` must begin with / or be a whole URL")
     }
@@ -105,7 +111,7 @@ class Keeper implements Attachment {
   identify(user?: string) {
     const { ownership, token } = this.client
     if (this.#isClosed) return
-    const identity = ownership.account ?? rightsOf(token.text)
+    const identity = ownership.account ?? this.#identityOf(token.text)
     // A session erases other users' rows, and `user` cannot wait for the sign-in library as `token` can.
     if (identity === "user null" && this.#identity === undefined && token.answers === 0) return
     const [former, bound] = [this.#user, this.#session?.user]
@@ -137,8 +143,15 @@ class Keeper implements Attachment {
     this.#session?.tabs?.refreshed()
   }
 
-  erased() {
-    return this.#ended
+  async erased() {
+    await this.#ended
+    const errors: unknown[] = []
+    for (const [name, erase] of [...this.#owed])
+      await erase().then(
+        () => this.#owed.delete(name),
+        (error) => errors.push(error),
+      )
+    if (errors.length > 0) throw errors[0]
   }
 
   async saved() {
@@ -155,15 +168,33 @@ class Keeper implements Attachment {
     this.#end(erase ? "erase" : "save")
     for (const resolve of this.#waiting.splice(0)) resolve()
     await this.#ended
+    if (!erase) return
     // The client may not have learnt who its user is.
-    if (erase) await sweep(this.device, undefined, user).catch(this.client.report)
+    this.#owed.set(user ?? "", () => sweep(this.device, undefined, user))
+    await this.erased()
+  }
+
+  /** A token that is no JWT names nobody, so no other tab and no later visit may be given the rows. */
+  #identityOf(token: string | undefined): string {
+    if (!token || claimsOf(token)) return rightsOf(token)
+    if (!this.#privateName) this.client.report(new TypeError(`the token is no JWT, so ${NEEDS_USER}`))
+    this.#privateName ??= `${Math.random()}`
+    return this.#privateName
+  }
+
+  /** Reports a failure, and leaves the erasure for `erased` to try again. */
+  #owe(name: string, erase: () => Promise<unknown>, attempt = erase()): Promise<unknown> {
+    return attempt.catch((error) => {
+      this.#owed.set(name, erase)
+      this.client.report(error)
+    })
   }
 
   /** The user may have other tabs with other claims, as in another organization. */
   #signOut(user: string) {
     if (this.#isClosed || !this.#announcements) return
     this.#announcements.postMessage({ type: "signed out", user })
-    this.#ended = this.#ended.then(() => sweep(this.device, this.#session?.owner, user).catch(this.client.report))
+    this.#ended = this.#ended.then(() => this.#owe(user, () => sweep(this.device, this.#session?.owner, user)))
   }
 
   /** Tabs that have left this one's group can come back, once its rows are those of their own claims. */
@@ -187,7 +218,7 @@ class Keeper implements Attachment {
     const [{ refresh }, session] = [this.client, this.#session ?? this.#former]
     const isOwn = announcement.user !== undefined && announcement.user === session?.user
     if (announcement.type === "signed out") {
-      if (isOwn) void session?.erase()
+      if (isOwn) session?.erase().catch(this.client.report)
       // The client reports a token that fails.
       if (isOwn || !announcement.user) refresh().catch(() => {})
     } else if (announcement.type === "signed in" && isOwn) this.#session?.revive()
@@ -210,7 +241,7 @@ class Keeper implements Attachment {
     const [{ ownership, token }, binding, session] = [this.client, this.#binding!, this.#session]
     if (!session) return
     const { account } = ownership
-    if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text, mayChooseRows), user: account }
+    if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text), user: account }
     if (user && binding.user === undefined) {
       const isLate = token.misses > binding.misses || Date.now() - binding.since > PROMPT_TIME
       const named = /^user (.*)/s.exec(account ?? "")?.[1]
@@ -328,6 +359,7 @@ class Keeper implements Attachment {
     clearTimeout(this.#timer)
     this.#newClaims = this.#differsSince = this.#announced = undefined
     const owner = this.#ownerOf(identity)
+    this.#owed.delete(owner)
     const admits = (user: string | undefined) => {
       this.client.token.checkUser()
       this.client.ownership.identify()
@@ -347,6 +379,8 @@ class Keeper implements Attachment {
     clearTimeout(this.#timer)
     this.#session = this.#newClaims = undefined
     this.#former = rows === "erase" ? undefined : (session ?? former)
-    this.#ended = Promise.all([this.#ended, session?.end(rows), rows === "erase" && former?.erase()]).then(() => {})
+    const ended = session && this.#owe(session.owner, () => session.erase(), session.end(rows))
+    const erased = rows === "erase" && former && this.#owe(former.owner, () => former.erase())
+    this.#ended = Promise.all([this.#ended, ended, erased]).then(() => {})
   }
 }

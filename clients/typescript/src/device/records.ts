@@ -19,6 +19,15 @@ export interface Records {
   readonly channel?: string
 }
 
+/** Removes an owner's records, and rejects if any may be left. A store that the user has blocked fails, and has none. */
+export async function erase(records: Records, owner: string): Promise<void> {
+  try {
+    await records.write(owner, new Map())
+  } catch (error) {
+    if ((await records.owners().catch(() => [owner])).includes(owner)) throw error
+  }
+}
+
 /** In milliseconds. Nothing is fetched while a read lasts, whereas a write holds up only `saved` and `close`. */
 const [READ_TIME, WRITE_TIME] = [3000, 15_000]
 

@@ -5,7 +5,7 @@ import type { Author } from "../writes/author.js"
 import type { ClientParts, Publication } from "./attachment.js"
 import { Ledger } from "./format.js"
 import type { Announcement } from "./messages.js"
-import type { Records } from "./records.js"
+import { erase, type Records } from "./records.js"
 import type { Tabs } from "./tabs.js"
 import { Writer } from "./writer.js"
 
@@ -87,15 +87,15 @@ export class Session {
     await this.#leading
     if (!this.#isErased) return this.#writer?.flush()
     // A tab that has led meanwhile may have left rows, which are older than those that the caller wants saved.
-    await this.erase()
+    await this.erase().catch(this.client.report)
     throw new Error("nothing is saved, since the user has signed out in another tab")
   }
 
-  /** Removes the owner's records, and saves no more. */
+  /** Removes the owner's records, and saves no more. It rejects if any may be left. */
   async erase() {
     this.#isErased = true
     await Promise.all([this.#stopped, this.#writer?.stop()])
-    await this.device.records.write(this.owner, new Map()).catch(this.client.report)
+    await erase(this.device.records, this.owner)
   }
 
   /** The user has signed in again, so a session that was erased saves once more. */
@@ -112,9 +112,12 @@ export class Session {
     const release = this.tabs?.leave(rows === "erase" && this.user !== "")
     if (rows === "save") await this.#writer?.flush().catch(() => {})
     await this.#stopWriting()
-    if (rows === "erase") await this.erase()
-    release?.()
-    await this.#swept
+    try {
+      if (rows === "erase") await this.erase()
+    } finally {
+      release?.()
+      await this.#swept
+    }
   }
 
   async #lead() {
@@ -143,15 +146,18 @@ export class Session {
 
 /**
  * Erases the rows of all users who have no tab open, but for `kept`. They may have signed out by a redirect. Those that a
- * token of `signedOut` has fetched go although they have a tab, which may be frozen.
+ * token of `signedOut` has fetched go although they have a tab, which may be frozen. It tries them all before it rejects.
  */
 export async function sweep({ records, tabs }: Device, kept?: string, signedOut?: string) {
   const owners = await records.owners()
   const present = (await tabs?.owners()) ?? []
   const userOf = async (owner: string) => new Ledger(owner, 0).read(await records.read(owner))?.resume.user
-  for (const owner of owners) {
-    if (!owner.startsWith(ROWS) || owner === kept) continue
+  const remove = async (owner: string) => {
     if (!present.includes(owner) || (signedOut && (await userOf(owner)) === signedOut))
       await records.write(owner, new Map())
   }
+  const errors: unknown[] = []
+  for (const owner of owners)
+    if (owner.startsWith(ROWS) && owner !== kept) await remove(owner).catch((error) => errors.push(error))
+  if (errors.length > 0) throw errors[0]
 }

@@ -98,7 +98,7 @@ export class Tabs {
 
   #take(notice: Notice) {
     // This holds after leaving too, or a last write could bring back what another tab has erased.
-    if (notice.type === "signed out") void this.#session.erase()
+    if (notice.type === "signed out") this.#session.erase().catch(this.#session.client.report)
     if (this.#hasLeft) return
     if (notice.type === "request") {
       if (this.#leader) this.#leader.take(notice)

@@ -30,6 +30,8 @@ export interface SentWrite {
   readonly user?: string
   readonly name: string
   readonly args?: unknown
+  /** In milliseconds since 1970. The write must wait if another writer's row `overtaking-WRITER` was written later. */
+  readonly madeAt?: number
   /** The write must not be applied, and this must be recorded as the reason. */
   readonly refusal?: string
 }
@@ -41,13 +43,17 @@ export interface WritesOptions<Guesses> {
   send?: (write: SentWrite, request: { token?: string; signal: AbortSignal }) => Promise<Response>
   /** The query that has the user's rows of the API's table of writers. It is the named shape `writers`. */
   writers?: string | ProxiedQuery | TableQuery
-  /** The user's id as the API knows it, if that is neither the token's `sub` nor, without one, the client's `user`. */
+  /**
+   * The user's id as the API knows it, if that is neither the token's `sub` nor, without one, the client's `user`. It is
+   * also needed if `user` does not contain the `sub`. Take it from where `user` comes from, and not from the token.
+   */
   author?: () => string | number | null | undefined
   /**
-   * The claims that say in which organization a user acts, such as `["org_id"]` or `["iss", "app.tenant"]`. A write waits while
-   * one differs from when it was made. By default that is any claim which might, and not a role or a profile.
+   * A write waits while a claim that the engine's shapes use differs from when it was made. These are further claims that say
+   * in which organization a user acts, as names or JSON pointers, such as `["org_id", "/app/tenant"]`. One that the token lacks
+   * is an error, unless it is `optional`. If any query goes through your proxy, all claims count until this is given.
    */
-  organizationClaims?: readonly string[]
+  organizationClaims?: readonly (string | { claim: string; optional?: boolean })[]
   guesses: Guesses
 }
 
@@ -58,8 +64,23 @@ export interface PendingWrite {
   readonly args: unknown
 }
 
+/**
+ * - `organization`: the token may be for another organization than the write was made in.
+ * - `user`: nothing shows that the token is that of the client's `user`.
+ * - `unknown`: the write was saved without its author, and may be another user's. Its `args` are withheld.
+ * - `overtaken`: later writes were sent while a device's store could not be read.
+ */
+export type HoldReason = "organization" | "user" | "unknown" | "overtaken"
+
+export interface HeldWrite extends PendingWrite {
+  readonly reason: HoldReason
+  readonly message: string
+  /** The paths of the claims that differ, such as `/org_id`. */
+  readonly claims: readonly string[]
+}
+
 export interface Write {
-  /** Resolves when the write would survive a reload. If it rejects, the write is still sent once the store can be read, unless `confirmed` rejects too. */
+  /** Resolves when the write would survive a reload. If it rejects, the write is still sent while the page stays open, unless `confirmed` rejects too. */
   readonly saved: Promise<void>
   /** Resolves when the queries have its real result. It rejects with a `Refusal`, or if the client is closed first. */
   readonly confirmed: Promise<void>
@@ -69,6 +90,8 @@ export interface Write {
 export interface WritesSnapshot {
   /** The user's writes that are neither confirmed nor refused, from all tabs and earlier visits, in order. */
   readonly pending: readonly PendingWrite[]
+  /** The writes that are not sent, since that might misfile them. All but the `unknown` are `pending` too. */
+  readonly held: readonly HeldWrite[]
   /** Why they are not getting through. The client keeps trying. */
   readonly error?: Error
 }
@@ -77,7 +100,9 @@ export interface Writes<Guesses extends Record<string, Guess> = Record<string, G
   readonly snapshot: WritesSnapshot
   /** Shows the write's guess in every query, saves it and sends it. `args` is JSON, with `bigint`s and `Date`s. */
   run<Name extends keyof Guesses & string>(name: Name, ...args: ArgsOf<Guesses[Name]>): Write
-  /** Has a pending write refused, unless it gets applied first. It resolves when that would survive a reload. */
+  /** Sends a held write as the present user's, in the present organization. That holds until either changes, or a reload. */
+  release(id: string): void
+  /** Has a pending or held write refused, unless it gets applied first. It resolves when that would survive a reload. */
   cancel(id: string): Promise<void>
   subscribe(listener: (snapshot: WritesSnapshot) => void): () => void
   /** It hears of all refusals, also of writes that were made in another tab or before a reload. */

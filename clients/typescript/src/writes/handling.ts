@@ -29,6 +29,7 @@ const IN_DOUBT =
   "one at a time, with nothing beside it, and wait for nothing else between them"
 const SERIALIZATION_FAILURE = "40001"
 const IN_FAILED_TRANSACTION = "25P02"
+const INSUFFICIENT_PRIVILEGE = "42501"
 const NO_SUCH_SAVEPOINT = "3B001"
 /**
  * A wrapper may keep only the code. But Node's own codes, such as EPIPE, and other services', such as 20503, have no severity
@@ -61,6 +62,9 @@ export function isRejection(error: Failure | undefined): boolean {
   // The same write would get any of the rest again, such as a bad value, a broken constraint, a limit or an app's own code.
   return !DEFINED.test(code) || JUDGES.test(routine) || PARAMETER.test(where)
 }
+
+/** Whether a privilege is missing. That is a verdict on the write if it lasts, and otherwise a deploy's late `GRANT`. */
+export const isDenial = (error: Failure | undefined): boolean => unwrapped(error).code === INSUFFICIENT_PRIVILEGE
 
 /** Whether a library's error has Postgres's among its properties, or theirs. */
 const holds = (error: unknown, failure: Failure, depth = 4): boolean =>
@@ -122,7 +126,7 @@ export async function runHandler(
     const end = (error?: Failure) => {
       running.delete(ended)
       if (error && error.code !== IN_FAILED_TRANSACTION)
-        [failure, original] = [error, { ...error, message: error.message }]
+        [failure, original] = [error, Object.assign(new Error(error.message), error)]
       if (error?.code === SERIALIZATION_FAILURE) fatal ??= error
       isAnswering = nesting.isOpen
       // This comes after all that the result wakes, and before any timer or other reply.
@@ -160,7 +164,10 @@ export async function runHandler(
     if (fatal || !failure || error instanceof Refusal) throw fatal ?? error
     const { code, message } = unwrapped(error as Failure)
     const isItsEcho = code === IN_FAILED_TRANSACTION
-    if (isRejection(original) && (isItsEcho || holds(error, failure) || `${message}`.includes(original!.message!)))
+    if (
+      (isRejection(original) || isDenial(original)) &&
+      (isItsEcho || holds(error, failure) || `${message}`.includes(original!.message!))
+    )
       throw original
     throw isItsEcho ? failure : error
   } finally {

@@ -14,6 +14,8 @@ import { Stored, type StoredEvents } from "./stored.js"
 const MAX_NUMBER = 1000
 /** In milliseconds. */
 const [PAUSE, MAX_PAUSE] = [200, 2000]
+/** New writes stop waiting for a store that has failed to be read so often in a row, and for so many milliseconds. */
+const [MAX_UNREAD, UNREAD_TIME] = [5, 20_000]
 
 export interface OutboxEvents extends StoredEvents {
   /** The store or another tab has news. `take` brings `entries` up to date. */
@@ -36,6 +38,8 @@ export class Outbox {
   entries: readonly Entry[] = []
   /** Why the store may have writes that `entries` lacks. */
   error?: Error
+  /** That has lasted, so writes are placed and sent without it. Those that it has from before them are overtaken. */
+  isGivenUp = false
   /** The last time that has been seen from Postgres. No write is made earlier, whatever the device's clock says. */
   sourceTime = 0
   readonly #stored?: Stored
@@ -51,6 +55,9 @@ export class Outbox {
   readonly #unsaved = new Map<string, Saved>()
   readonly #notes = new Map<string, Note>()
   readonly #heard: Message = []
+  #unread?: { count: number; since: number }
+  /** The writes that were placed while the store could not be read. */
+  readonly #overtaking = new WeakSet<Entry>()
   #time = 0
   #failures = 0
   #recalling?: Promise<unknown>
@@ -85,6 +92,16 @@ export class Outbox {
   /** Whether it has left the store, which a client sees to once the API has acknowledged it. */
   isRemoved(entry: Entry): boolean {
     return this.#isStored.get(entry) === false
+  }
+
+  /** Whether it may pass saved writes, since it was given its place without the store. */
+  isOvertaking(entry: Entry): boolean {
+    return this.#overtaking.has(entry)
+  }
+
+  /** New writes must not have to follow this writer's. */
+  endWriter(writer: string) {
+    if (this.#last?.writer === writer) this.#last = undefined
   }
 
   witnessTime(time: number) {
@@ -136,7 +153,7 @@ export class Outbox {
     if (this.#stored) this.#tidySoon()
   }
 
-  /** Erases the given writes, if any are given, and saves the rest. */
+  /** Erases the given writes, if any are given, and saves the rest. It rejects if the erasure fails. */
   async close(erased?: readonly Entry[]) {
     const [wasClosed, stored] = [this.#isClosed, this.#stored]
     this.#isClosed = true
@@ -149,15 +166,20 @@ export class Outbox {
     const writes = erased?.filter(({ time }) => time < Infinity) ?? []
     if (!wasClosed && writes.length > 0) this.#channel?.postMessage([{ writes, areCancelled: true, isSaved: true }])
     if (!wasClosed && this.#hasUnsaved) void this.#sync()
-    await this.#inTurn(async () => {
+    const closed = this.#inTurn(async () => {
       const notes = [...this.#notes].filter(([, { needsRows }]) => !needsRows)
-      await this.#prune(erased ? isErased : () => false, notes)
-      // A write that shares its record with one that must stay is cancelled instead.
-      const left = [...stored.known.values()].flatMap((it) => it.writes?.filter((entry) => ids.has(idOf(entry))) ?? [])
-      const cancellation = { writes: left, areCancelled: true }
-      if (left.length > 0) await stored.add(ownerOf(cancellation), cancellation)
-    }).catch(() => {})
-    this.#channel?.close()
+      try {
+        await this.#prune(erased ? isErased : () => false, notes)
+      } finally {
+        // A write that shares its record with one that must stay, or whose removal has failed, is cancelled instead.
+        const left = [...stored.known.values()].flatMap((it) => it.writes?.filter((it) => ids.has(idOf(it))) ?? [])
+        const cancellation = { writes: left, areCancelled: true }
+        if (left.length > 0) await stored.add(ownerOf(cancellation), cancellation)
+      }
+      if (erased && notes.some(([owner, { revise }]) => !revise && this.#notes.has(owner)))
+        throw new Error("the store could not erase what it has of the user")
+    })
+    await (erased ? closed : closed.catch(() => {})).finally(() => this.#channel?.close())
   }
 
   get #hasUnsaved(): boolean {
@@ -182,15 +204,29 @@ export class Outbox {
         failure = { cause }
         this.#fail(cause)
       }
+      this.#countUnread(failure)
       for (const { writes = [] } of [...stored.known.values(), ...heard])
         this.#time = Math.max(this.#time, writes.at(-1)?.time ?? 0)
       this.events.arrive(() => this.#take(heard, failure))
       await this.#recalling
-      if (owners) this.#place(made)
-      if (isSaveDue) await this.#save()
+      if (owners || this.isGivenUp) this.#place(made)
+      if (failure && (owners || this.isGivenUp)) for (const entry of made) this.#overtaking.add(entry)
+      // No later client might find a write in a store that cannot be listed.
+      if (isSaveDue) await this.#save(!owners && this.isGivenUp ? failure : undefined)
       if (!owners && made.length > 0) throw failure!.cause
     })
     return this.#nextSync
+  }
+
+  #countUnread(failure: { cause: unknown } | undefined) {
+    const { count = 0, since = Date.now() } = this.#unread ?? {}
+    const wasGivenUp = this.isGivenUp
+    this.#unread = failure && { count: count + 1, since }
+    this.isGivenUp = !!failure && (wasGivenUp || (count >= MAX_UNREAD && Math.abs(Date.now() - since) >= UNREAD_TIME))
+    if (this.isGivenUp && !wasGivenUp)
+      this.events.report(
+        new Error(`the store cannot be read, so writes are sent without it: ${failure!.cause}`, failure),
+      )
   }
 
   #take(heard: Message, failure: { cause: unknown } | undefined) {
@@ -238,10 +274,11 @@ export class Outbox {
   }
 
   /** It stops at a failure, and tells other tabs of all the rest, so nobody knows a write without those before it. */
-  async #save() {
+  async #save(failure?: { cause: unknown }) {
     const unsaved = [...this.#unsaved]
     if (unsaved.length === 0) return
     try {
+      if (failure) throw failure.cause
       for (const [owner, saved] of unsaved) {
         await this.#stored!.add(owner, saved)
         this.#unsaved.delete(owner)
@@ -315,6 +352,9 @@ const isAmong = (highest: ReadonlyMap<string, number>, { writer, number }: Entry
 /** Writes that have no time yet stay last, as they were made. */
 const inOrder = (a: Entry, b: Entry) =>
   a.time !== b.time ? a.time - b.time : a.time === Infinity ? 0 : a.writer < b.writer ? -1 : 1
+
+/** When a writer was named, by its device's clock. */
+export const timeOfWriter = (writer: string): number => Number.parseInt(writer, 36)
 
 /** React Native has no `crypto`. The name must differ only from those of the device's and the user's other writers. */
 function randomName(): string {

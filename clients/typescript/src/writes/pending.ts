@@ -15,8 +15,9 @@ import { Refusal } from "./api.js"
 import { pack, unpack } from "./args.js"
 import type { Author } from "./author.js"
 import { Draft, type Legacy } from "./draft.js"
-import { prefixOf, tellEarlierTabs } from "./earlier-tabs.js"
 import { Floor } from "./floor.js"
+import { type Hold, Holds } from "./holds.js"
+import { Organizations } from "./organizations.js"
 import { Outbox } from "./outbox.js"
 import { Pins } from "./pins.js"
 import { Placing } from "./placing.js"
@@ -51,7 +52,9 @@ export class PendingWrites implements Writes, Overlay {
   readonly #records?: Records
   readonly #server: Server
   readonly #outbox: Outbox
+  readonly #organizations: Organizations
   readonly #present: Present
+  readonly #holds: Holds
   readonly #sender: Sender
   readonly #writers: Writers
   /** By identity. */
@@ -63,6 +66,7 @@ export class PendingWrites implements Writes, Overlay {
   #entries: readonly Entry[] = []
   #guessed: readonly Entry[] = []
   #queue: readonly Entry[] = []
+  #held = new Map<Entry, Hold>()
   /** What `pending` listed when the app last looked. */
   #listed?: readonly Entry[]
   /** The writes that were made here since the rows last changed, which those cannot include. */
@@ -76,7 +80,6 @@ export class PendingWrites implements Writes, Overlay {
   #refresh?: { answers: number }
   readonly #promised = new Map<Entry, Promised>()
   readonly #unpacked = new WeakMap<Entry, PendingWrite>()
-  readonly #earlierPrefixes = new WeakMap<Entry, string>()
   readonly #reported = new WeakSet<object>()
   readonly #listeners = new Set<(snapshot: WritesSnapshot) => void>()
   readonly #refusalListeners = new Set<(refusal: Refusal) => void>()
@@ -88,7 +91,7 @@ export class PendingWrites implements Writes, Overlay {
   #failure?: Error
   #hasForeign = false
   readonly #foreign = new Error("the token names another user than the one who made some pending writes")
-  #described = { entries: this.#entries, snapshot: { pending: [] } as WritesSnapshot }
+  #described = { entries: this.#entries, held: this.#held, snapshot: { pending: [], held: [] } as WritesSnapshot }
   #told = this.#described.snapshot
 
   constructor(
@@ -112,12 +115,14 @@ export class PendingWrites implements Writes, Overlay {
     this.#outbox = new Outbox(this.#records, {
       arrive: (take) => this.#change(take),
       isOfConcern: (owner) => !this.#present.isNobody && mayBelongTo(owner, this.#present.viewer),
-      isPresentUsers: (entry) => this.#owns(entry),
-      earlierPrefixOf: (entry) => this.#earlierPrefixes.get(entry),
+      isPresentUsers: (entry) => this.#holds.owns(entry),
       rowsSaved: () => client.saved(),
       report,
     })
-    this.#present = new Present(parts, this.#outbox, options.organizationClaims, () => this.#change())
+    const changed = () => this.#change()
+    this.#organizations = new Organizations(parts, this.#outbox, options, this.#closed.signal, changed)
+    this.#present = new Present(parts, this.#outbox, this.#organizations, options.author, changed)
+    this.#holds = new Holds(this.#present, this.#outbox, this.#writers, this.#server, () => this.#areWritersConfirmed)
     const host: SenderHost = {
       queue: () => this.#queue,
       renew: async (entry) => {
@@ -125,7 +130,7 @@ export class PendingWrites implements Writes, Overlay {
         if (this.#writers.areLive) await this.#pins.loaded(this.#closed.signal)
         await token.update()
         this.#change()
-        await this.#present.findRestlessClaims(entry)
+        await this.#organizations.confirm(this.#present.authorOf(entry), this.#present.viewer)
         this.#change()
       },
       terms: (entry) => this.#terms(entry),
@@ -143,6 +148,10 @@ export class PendingWrites implements Writes, Overlay {
 
   get pending() {
     return this.snapshot.pending
+  }
+
+  get held() {
+    return this.#describe().held
   }
 
   get error() {
@@ -179,8 +188,15 @@ export class PendingWrites implements Writes, Overlay {
     return { saved: write.saved.promise, confirmed: write.confirmed.promise }
   }
 
+  release(id: string) {
+    if (this.#closed.signal.aborted) throw new Error("the client has been closed")
+    const found = [...this.#held].find(([entry]) => idOf(entry) === id)
+    if (found) this.#holds.release(...found)
+    this.#change()
+  }
+
   cancel(id: string): Promise<void> {
-    const entry = this.#entries.find((entry) => idOf(entry) === id)
+    const entry = [...this.#entries, ...this.#held.keys()].find((entry) => idOf(entry) === id)
     const saved = promised()
     if (this.#closed.signal.aborted) saved.settle(Promise.reject(new Error("the client has been closed")))
     else saved.settle(entry && this.#outbox.cancel(entry))
@@ -266,7 +282,6 @@ export class PendingWrites implements Writes, Overlay {
     const refresh = { answers: token.answers }
     this.#drop(DOUBTFUL, ({ shown }) => shown === undefined)
     if (!this.#present.hasUser) this.#refresh = refresh
-    this.#present.refreshing(answered)
     token.checkUser()
     this.#change()
     const finish = () => {
@@ -298,6 +313,8 @@ export class PendingWrites implements Writes, Overlay {
     if (!erase) return this.#outbox.close()
     for (const floor of this.#floors.values()) floor.drop()
     this.#present.forget()
+    // Other users' writes may still need the names of the claims.
+    if (this.#outbox.entries.every((entry) => this.#holds.owns(entry))) this.#organizations.forget()
     // A write that has come from the store since the app looked is not one that the user has agreed to lose.
     const listed = new Set(this.#listed ?? this.#entries)
     await this.#outbox.close(this.#entries.filter((entry) => listed.has(entry) || this.#outbox.isOwn(entry)))
@@ -307,27 +324,31 @@ export class PendingWrites implements Writes, Overlay {
     return this.#refresh?.answers === this.parts.token.answers
   }
 
-  #owns(entry: Entry): boolean {
-    if (!isFor(entry, this.#server) || !this.#present.owns(entry.author)) return false
-    return !entry.author.isUnknown || (this.#areWritersConfirmed && this.#writers.rows().has(entry.writer))
-  }
-
   /** Whether the engine has given the rows of the writers for the present token. */
   get #areWritersConfirmed(): boolean {
     return this.#writers.areKnown && this.#writers.areLive && !this.parts.ownership.isInDoubt
   }
 
   #describe(): WritesSnapshot {
-    const [entries, { entries: former, snapshot }] = [this.#entries, this.#described]
-    const error = this.#writers.error ?? this.#outbox.error ?? this.#whyPending()
-    if (entries === former && error === snapshot.error) return snapshot
-    this.#described = { entries, snapshot: { pending: entries.map((entry) => this.#unpack(entry)), error } }
+    const [entries, held, former] = [this.#entries, this.#held, this.#described]
+    const error = this.#writers.error ?? (this.#outbox.isGivenUp ? undefined : this.#outbox.error) ?? this.#whyPending()
+    if (entries === former.entries && held === former.held && error === former.snapshot.error) return former.snapshot
+    const snapshot = {
+      pending: entries.map((entry) => this.#unpack(entry)),
+      held: Array.from(held, ([entry, { reason, message, claims }]) => {
+        const { id, name, args } = this.#unpack(entry)
+        return { id, name, args: reason === "unknown" ? undefined : args, reason: reason!, message, claims }
+      }),
+      error,
+    }
+    this.#described = { entries, held, snapshot }
     return this.#described.snapshot
   }
 
   #whyPending(): Error | undefined {
     if (this.#hasForeign) return this.#foreign
-    return this.#entries.length > 0 ? this.#failure : undefined
+    if (this.#entries.length === 0) return
+    return this.#failure ?? [...this.#held.values()].find(({ reason }) => reason === "overtaken")
   }
 
   #change(action?: () => unknown) {
@@ -342,10 +363,12 @@ export class PendingWrites implements Writes, Overlay {
     present.update()
     if (present.identity === undefined) return
     if (!this.#floor || this.#floor !== this.#floors.get(present.identity)) this.#changeUser(present.identity)
+    this.#organizations.update(present.viewer, this.#areWritersConfirmed)
     if (!this.#isRefreshing) this.#admitEarly()
     const basis = [
       outbox.entries,
       present.revision,
+      this.#organizations.revision,
       this.#writers.areKnown,
       this.#areWritersConfirmed,
       this.#writers.error,
@@ -357,7 +380,7 @@ export class PendingWrites implements Writes, Overlay {
 
   #changeUser(identity: string) {
     const owner = ownerOfFloor(this.parts.options.url, identity)
-    const isElsewhere = (author: Author) => this.#present.differences(author).length > 0
+    const isElsewhere = (author: Author) => this.#organizations.certain(author, this.#present.viewer).length > 0
     if (this.#floor) this.#writers.reset()
     this.#floor?.leave()
     this.#floor = this.#floors.get(identity) ?? new Floor(owner, this.#outbox, this.parts, isElsewhere)
@@ -375,16 +398,14 @@ export class PendingWrites implements Writes, Overlay {
     })
     this.#drop("nobody was signed in when it was made", () => present.isNobody)
     this.#drop("the token names another user than `user` does", () => present.isTorn)
-    const [{ url, store }, { identity }] = [this.parts.options, present]
-    const [device, prefix] = [store && !("load" in store) ? store.device : undefined, prefixOf(url, identity!)]
-    const tabs = device?.tabs
     for (const { content, saved, confirmed, shown } of this.#early.splice(0)) {
       // The token may have changed in another tab, while this one still showed the former organization.
-      const author = typeof shown === "object" && present.differences(shown).length > 0 ? shown : present.author
+      const author =
+        typeof shown === "object" && this.#organizations.differ(shown, present.author) ? shown : present.author
+      const mistake = author.claims && this.#organizations.mistake(author)
+      if (mistake) this.#reportOnce(this.#organizations, new TypeError(mistake))
       const added = this.#outbox.add({ ...content, author })
       saved.settle(added.saved)
-      if (device) this.#earlierPrefixes.set(added.entry, prefix)
-      if (tabs) added.saved.then(() => tellEarlierTabs(tabs.name, prefix, added.entry)).catch(() => {})
       this.#promised.set(added.entry, confirmed)
       this.#recent.add(added.entry)
       if (!this.#records) this.#unsent.add(added.entry)
@@ -408,7 +429,7 @@ export class PendingWrites implements Writes, Overlay {
   #revise() {
     const [present, outbox, writers] = [this.#present, this.#outbox, this.#writers]
     if (outbox.entries.length > 0) outbox.witnessTime(writers.latestTime)
-    const own = () => outbox.entries.filter((entry) => this.#owns(entry))
+    const own = () => outbox.entries.filter((entry) => this.#holds.owns(entry))
     const included = this.#settle(own())
     const done = [...included].filter((entry) => this.#sender.isAcknowledged(entry))
     if (done.length > 0) {
@@ -418,7 +439,11 @@ export class PendingWrites implements Writes, Overlay {
     const kept = own()
     const isIncluded = (entry: Entry) => (writers.areKnown ? included : this.#outcomes).has(entry)
     const entries = kept.filter((entry) => !isIncluded(entry))
-    const guessed = writers.error ? [] : kept.filter((entry) => !included.has(entry) && !present.isElsewhere(entry))
+    const overtaken = this.#holds.overtaken(entries)
+    const isGuessed = (entry: Entry) => !included.has(entry) && !overtaken.has(entry) && !present.isElsewhere(entry)
+    const guessed = writers.error ? [] : kept.filter(isGuessed)
+    this.#listHeld(this.#holds.list(entries, overtaken))
+    for (const { writer } of overtaken) outbox.endWriter(writer)
     if (!isSame(entries, this.#entries)) this.#entries = entries
     if (!isSame(guessed, this.#guessed)) this.#guessAgain()
     this.#guessed = guessed
@@ -427,14 +452,19 @@ export class PendingWrites implements Writes, Overlay {
     if (this.#hasForeign) this.#reportOnce(this.#foreign, this.#foreign)
     // A write that cannot be sent holds up the same user's later ones, unless it never will be applied.
     const mayBePassed = (entry: Entry) =>
-      present.isForeign(entry) || (outbox.isCancelled(entry) && present.hold(entry)?.isAuthors === false)
+      present.isForeign(entry) ||
+      overtaken.has(entry) ||
+      (outbox.isCancelled(entry) && present.hold(entry)?.isAuthors === false)
     // A write is not sent before its writer's row can be seen, or rows might have to be hidden until it can.
     this.#queue = writers.areKnown ? kept.filter((entry) => !mayBePassed(entry)) : []
     if (writers.areKnown) this.#unsent = new WeakSet()
     const isAstray = (entry: Entry) =>
-      present.owns(entry.author)
-        ? !this.#owns(entry) && (!entry.author.isUnknown || this.#areWritersConfirmed)
-        : isFor(entry, this.#server) && present.resembles(entry.author)
+      !this.#holds.owns(entry) &&
+      !this.#held.has(entry) &&
+      !outbox.isCancelled(entry) &&
+      (present.owns(entry.author)
+        ? !entry.author.isUnknown || this.#areWritersConfirmed
+        : isFor(entry, this.#server) && present.resembles(entry.author))
     const astray = new Set(outbox.entries.filter(isAstray).map(({ writer }) => writer))
     if (astray.size > 0) {
       const message =
@@ -442,6 +472,18 @@ export class PendingWrites implements Writes, Overlay {
       this.#reportOnce(this.#floor!, new Error(`${message}. Their writers: ${[...astray].join(", ")}`))
     }
     this.#sender.wake()
+  }
+
+  #listHeld(held: Map<Entry, Hold>) {
+    const parts = (map: typeof held) => [...map].flatMap(([entry, { message }]) => [entry, message])
+    if (isSame(parts(held), parts(this.#held))) return
+    // The sender reports the other holds as it meets them.
+    const told = new Set(Array.from(this.#held.values(), ({ reason }) => reason))
+    for (const hold of held.values()) {
+      if (!told.has(hold.reason) && (hold.reason === "unknown" || hold.reason === "overtaken")) this.parts.report(hold)
+      told.add(hold.reason)
+    }
+    this.#held = held
   }
 
   /** Returns those that the published state includes, and tells the app of each outcome once. */
@@ -472,14 +514,17 @@ export class PendingWrites implements Writes, Overlay {
     const hold = this.#present.hold(entry)
     const isBarred = hold !== undefined && !(hold.isAuthors && this.#outbox.isCancelled(entry))
     if (isBarred && entry.number > this.#writers.numberOf(entry.writer)) {
-      if (hold.message !== this.#failure?.message && token.text) this.parts.report(hold)
+      const isBrief = hold.isAuthors && !hold.reason
+      if (hold.message !== this.#failure?.message && token.text && !isBrief) this.parts.report(hold)
       throw hold
     }
     // The API never accepts a wrong id, so a cancellation does without it if the `sub` says whose the write is.
     const savedId = this.#outbox.isCancelled(entry) && entry.author.subject !== undefined ? undefined : entry.authorId
     const byDefault = () => this.#present.viewer.subject ?? (this.#present.hasUser ? options.user!() : undefined)
     const user = savedId ?? (this.options.author ?? byDefault)()
-    return { token: token.text, user: user?.toString(), refusal, isInquiry: isBarred }
+    // Old rows may not show that later writes have passed this one, so the API must look.
+    const madeAt = this.#writers.areLive || !this.#holds.mayBeOvertaken(entry) ? undefined : entry.madeAt
+    return { token: token.text, user: user?.toString(), refusal, madeAt, isInquiry: isBarred }
   }
 
   #guessAgain() {

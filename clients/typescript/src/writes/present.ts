@@ -5,32 +5,15 @@
 
 import type { ClientParts } from "../device/attachment.js"
 import { hasSubject, rightsOf } from "../identity.js"
-import {
-  type Author,
-  authorOf,
-  differences,
-  isOutdated,
-  isRestless,
-  isSameUser,
-  names,
-  type Verdicts,
-} from "./author.js"
+import type { WritesOptions } from "./api.js"
+import { type Author, authorOf, isOutdated, isSameUser, names } from "./author.js"
+import { Hold } from "./holds.js"
+import type { Organizations } from "./organizations.js"
 import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
 
-/** In milliseconds. A token that comes this soon after the app has named its `user`, at the first call, is that user's. */
-const PROMPT_TIME = 15_000
-
-/** Why a write cannot be sent with the present token. */
-export class Hold extends Error {
-  constructor(
-    message: string,
-    /** The token is the author's, so it can at least have the write refused. */
-    readonly isAuthors = false,
-  ) {
-    super(message)
-  }
-}
+const UNPROVEN =
+  "a write waits, since `user` does not contain the token's `sub`, and so the token may be another user's: give createWrites an `author`"
 
 export class Present {
   /** It changes with the user, once that is known. */
@@ -45,23 +28,18 @@ export class Present {
   #isUserAsync = false
   /** The token's answers up to this one came before the app's `user` last changed. */
   #formerAnswers = -1
-  /** When the app named its `user`, and a call of `token` for them that is under way. */
-  #namedAt = 0
-  #call?: Promise<void>
-  #promptText?: string
-  /** The author that the store may be about to fill in, and so contradict that token. */
+  /** The author that the store may be about to fill in, and so contradict the token. */
   #recalling?: Author
-  /** Whether `author` is known to be the app's `user`. */
-  #isProven = false
-  /** Whether that is known from the store, and not from this page's first token. */
-  #isRemembered = false
-  /** The claims that differ from one call of `token` to the next, and those that have been seen not to. */
-  readonly #isRestless = new Map<string, boolean>()
+  /** What the option `author` last returned. */
+  #authorId?: string
+  /** For whom the app has released each write. */
+  readonly #released = new WeakMap<Entry, Author>()
 
   constructor(
     private readonly parts: ClientParts,
     private readonly outbox: Outbox,
-    private readonly organizationClaims: readonly string[] | undefined,
+    private readonly organizations: Organizations,
+    private readonly askForAuthor: WritesOptions<unknown>["author"],
     private readonly changed: () => void,
   ) {}
 
@@ -90,7 +68,14 @@ export class Present {
     if (this.hasUser) this.#askForUser()
     if (!this.hasUser) this.identity = !token.user || hasSubject(token.text) ? token.user : rightsOf(token.text)
     const text = token.answers > this.#formerAnswers ? token.text : undefined
-    if (text !== this.#text) this.#takeToken(text)
+    const formerId = this.#authorId
+    try {
+      this.#authorId = this.askForAuthor?.()?.toString()
+    } catch {
+      // `run` throws the same error.
+      this.#authorId = undefined
+    }
+    if (text !== this.#text || (this.hasUser && formerId !== this.#authorId)) this.#takeToken(text)
   }
 
   owns(author: Author): boolean {
@@ -104,44 +89,54 @@ export class Present {
     return !(author.user && this.author.user)
   }
 
-  differences(author: Author): string[] {
-    return differences(author, this.viewer, this.#verdicts)
+  /** Whether an author that has neither a `user` nor a `sub` is the present one, if their claims can tell. */
+  isSameWithoutSubject(author: Author): boolean | undefined {
+    if (author.user || author.subject !== undefined || this.isNobody) return
+    return this.organizations.isOneUser(author, this.viewer)
   }
 
-  /** Whether the rows are another user's or another organization's than the write is. */
-  isElsewhere(entry: Entry): boolean {
-    return this.isForeign(entry) || this.differences(entry.author).length > 0
+  /** Whose a write is, and for which organization. */
+  authorOf(entry: Entry): Author {
+    return this.#released.get(entry) ?? entry.author
   }
 
-  /** Why a write that is not foreign must wait, if it must. */
-  hold({ author, authorId }: Entry): Hold | undefined {
-    if (!this.#bearer) return author.claims && new Hold("a write waits for its user to sign in again")
-    // Unless the request's `user` is taken from the token, the API compares the two.
-    if (!this.#isProven && (author.subject ?? authorId) === undefined && this.#bearer.subject !== undefined)
-      return new Hold("a write waits for a reload, since the first token came late and may be another user's")
-    const claims = this.differences(author).map((path) => path.slice(1))
-    if (claims.length > 0)
-      return new Hold(
-        `a write waits for a token of its own organization, and this one has another ${claims.join(", ")}`,
-        true,
-      )
-    if (isOutdated(this.#bearer, author)) return new Hold("a write waits for a newer token than this tab has", true)
+  isReleased(entry: Entry): boolean {
+    return this.#released.has(entry)
   }
 
-  /** A function that signs a token for each call may put other claims in each. Those name no organization. */
-  async findRestlessClaims({ author }: Entry) {
-    const paths = this.differences(author).filter((path) => !this.#isRestless.has(path))
-    if (paths.length === 0) return
-    const { token } = this.parts
-    const samples = [author, authorOf(token.text)]
-    while (samples.length < 4) samples.push(await token.update().then(() => authorOf(token.text)))
-    for (const path of paths) this.#isRestless.set(path, isRestless(path, samples))
+  /** Gives a write to the present token's user and organization, unless it `keepsAuthor`. */
+  release(entry: Entry, keepsAuthor: boolean) {
+    this.#released.set(entry, keepsAuthor ? this.authorOf(entry) : { ...this.viewer })
     this.revision++
   }
 
-  /** An app that changes its user without a reload may have their token only by the time that it calls `refresh`. */
-  refreshing(answered: Promise<void>) {
-    if (this.#formerAnswers >= 0) this.#asked(answered)
+  /** The claims by which the present token may be for another organization than the author's. */
+  differences(author: Author): string[] {
+    return this.organizations.possible(author, this.viewer).claims
+  }
+
+  /** Whether the rows may be another user's or another organization's than the write is. */
+  isElsewhere(entry: Entry): boolean {
+    return this.isForeign(entry) || this.differences(this.authorOf(entry)).length > 0
+  }
+
+  /** Why a write that is not foreign must wait, if it must. */
+  hold(entry: Entry): Hold | undefined {
+    const [author, bearer] = [this.authorOf(entry), this.#bearer]
+    if (!bearer) return author.claims && new Hold("a write waits for its user to sign in again", false)
+    // Unless the request's `user` is taken from the token, the API compares the two.
+    const id = author.subject ?? entry.authorId ?? this.author.subject ?? this.#authorId
+    if (id === undefined && bearer.subject !== undefined)
+      return new Hold(UNPROVEN, false, this.#recalling ? undefined : "user")
+    const { claims, doubt, isAsking } = this.organizations.possible(author, this.viewer)
+    const listed = claims.map((path) => path.slice(1)).join(", ")
+    const message = doubt
+      ? `a write waits, since this token has another ${listed}, which may mean another organization, and ${doubt}`
+      : `a write waits for a token of its own organization, and this one has another ${listed}`
+    const awaited = this.organizations.awaited(author, this.viewer)
+    if (claims.length > 0) return new Hold(message, true, isAsking ? undefined : "organization", claims)
+    if (awaited) return new Hold(`a write waits, since the token has changed, and ${awaited}`, true)
+    if (isOutdated(bearer, author)) return new Hold("a write waits for a newer token than this tab has", true)
   }
 
   /** The user has signed out. */
@@ -149,16 +144,13 @@ export class Present {
     if (this.author.user) this.outbox.note(ownerOfAuthor(this.author.user))
   }
 
-  readonly #verdicts: Verdicts = (path) =>
-    this.organizationClaims?.some((name) =>
-      `${path}/`.replaceAll(".", "/").startsWith(`/${name}/`.replaceAll(".", "/")),
-    ) ?? (this.#isRestless.get(path) ? false : undefined)
-
   /**
    * Whether the token names another user than a write's author, although the app's `user` is the same. If that `user` was
    * stale, the write has somebody else's `sub`, and only the id from the option `author` is right.
    */
-  isForeign({ author: { subject = this.author.subject }, authorId = subject }: Pick<Entry, "author" | "authorId">) {
+  isForeign(entry: Pick<Entry, "author" | "authorId">): boolean {
+    const { subject = this.author.subject } = this.authorOf(entry as Entry)
+    const { authorId = subject } = entry
     return this.#bearer !== undefined && subject !== undefined && ![subject, authorId].includes(this.#bearer.subject)
   }
 
@@ -177,13 +169,12 @@ export class Present {
     if (identity === this.identity) return
     this.forget()
     const author: Author = user === "null" ? {} : { user }
-    ;[this.identity, this.author, this.#isProven, this.#namedAt] = [identity, author, false, Date.now()]
-    this.#text = this.#bearer = this.#promptText = undefined
-    this.#isRemembered = false
+    ;[this.identity, this.author] = [identity, author]
+    this.#text = this.#bearer = undefined
     this.revision++
     // A token that is on its way may be the former user's.
     if (!isFirst) this.#formerAnswers = token.answers
-    this.#asked(isFirst ? token.update() : token.refresh())
+    ;(isFirst ? token.update() : token.refresh()).then(this.changed, this.changed)
     if (!author.user) return
     const remember = (saved: Saved) => saved.author && this.author === author && this.#fillIn(saved.author)
     this.#recalling = author
@@ -201,38 +192,33 @@ export class Present {
     this.revision++
   }
 
-  #asked(call: Promise<void>) {
-    const answered = () => {
-      this.changed()
-      if (this.#call === call) this.#call = undefined
-    }
-    this.#call = call
-    call.then(answered, answered)
-  }
-
   /** New writes share the object until they are saved. */
   #fillIn(known: Author) {
     Object.assign(this.author, known)
-    this.#isProven = this.#isRemembered = true
     this.revision++
   }
 
   #takeToken(text: string | undefined) {
     const { user, subject, claims, members } = this.author
-    const bearer = { user, ...authorOf(text, this.#verdicts) }
+    const bearer = { user, ...authorOf(text) }
     ;[this.#text, this.#bearer] = [text, text ? bearer : undefined]
     this.revision++
     if (!user) this.author = bearer
     if (!user || !text) return
-    if (this.#call && Math.abs(Date.now() - this.#namedAt) < PROMPT_TIME) this.#promptText = text
     // A request with no `sub` names the app's `user`, and the API checks that.
-    const isKnown = bearer.subject === subject || names(user, bearer.subject)
-    if (!isKnown && (text !== this.#promptText || this.#recalling)) return
-    // Either `user` is stale, or they have a new `sub`. This page makes no writes, and the next begins afresh.
-    if (!isKnown && this.#isRemembered) return this.forget()
-    if (!claims && !this.isTorn) Object.assign(this.author, bearer)
-    if (JSON.stringify([subject, claims, members]) !== JSON.stringify([bearer.subject, bearer.claims, bearer.members]))
-      this.outbox.note(ownerOfAuthor(user), () => ({ author: bearer }))
-    ;[this.author, this.#isProven] = [bearer, true]
+    const isKnown =
+      bearer.subject === subject || names(user, bearer.subject) || bearer.subject === (this.#authorId ?? null)
+    if (!isKnown && subject !== undefined) {
+      // Either `user` is stale, or they have a new `sub`. This page makes no writes, and with `author` the next begins afresh.
+      if ((this.#authorId ?? subject) !== subject) this.forget()
+      return
+    }
+    if (!isKnown && this.#recalling) return
+    // The token may be somebody else's, so it says only in which organization the page is.
+    const author = isKnown ? bearer : { ...bearer, subject: undefined }
+    if (!claims && !this.isTorn) Object.assign(this.author, author)
+    if (JSON.stringify([subject, claims, members]) !== JSON.stringify([author.subject, author.claims, author.members]))
+      this.outbox.note(ownerOfAuthor(user), () => ({ author }))
+    this.author = author
   }
 }

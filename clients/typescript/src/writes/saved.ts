@@ -2,9 +2,9 @@
 
 import { sealed } from "../device/format.js"
 import { WRITES } from "../device/records.js"
-import { lenientJson } from "../pages.js"
-import { type Packed, unpack } from "./args.js"
-import { type Author, authorWith } from "./author.js"
+import type { Packed } from "./args.js"
+import type { Author } from "./author.js"
+import { fromFormat1 } from "./earlier-formats.js"
 
 const FORMAT = 2
 
@@ -53,6 +53,9 @@ export interface Saved {
   readonly sourceTime?: number
   /** Whom the last token of one `user` named. */
   readonly author?: Author
+  /** The claims that an engine's shapes use, and whether the app has had a query through its proxy too. */
+  readonly claims?: readonly string[]
+  readonly hasProxied?: boolean
 }
 
 export const idOf = ({ writer, number }: Entry): string => `${writer}.${number}`
@@ -77,9 +80,11 @@ export function mayBelongTo(owner: string, { user, subject }: Author): boolean {
 
 export const ownerOfFloor = (url: string, identity: string): string => `${WRITES}${url} ${identity} floor`
 export const ownerOfAuthor = (user: string): string => `${WRITES}user ${user} author`
+export const ownerOfClaims = (url: string): string => `${WRITES}${url} claims`
 
 /** Whether the owner has writes or cancellations. */
-export const isQueued = (owner: string): boolean => owner.startsWith(WRITES) && !/ (floor|author|copy)$/.test(owner)
+export const isQueued = (owner: string): boolean =>
+  owner.startsWith(WRITES) && !/ (floor|author|claims|copy)$/.test(owner)
 
 export const encode = (saved: Saved): string => sealed(JSON.stringify({ ...saved, format: FORMAT }))
 
@@ -90,45 +95,4 @@ export function decode(owner: string, text: string): Saved | undefined {
   const content = JSON.parse(isSealed ? json : text)
   if (content.format > FORMAT) return
   return isSealed ? content : fromFormat1(owner, content)
-}
-
-interface Format1 {
-  writes: (Omit<Entry, "author" | "madeAt"> & { user?: string; tenant?: string })[]
-  position?: string
-}
-
-const ISSUER = /^\/iss$/
-const ISSUER_OR_TENANT =
-  /^\/iss$|[/_:-](tid|o\/id|(active|current)?(org|organi[sz]ation|tenant|workspace|team|account)([/_-]?id)?)$/i
-
-/** It has no checksum, so all that can be checked is that each write is well formed. */
-function fromFormat1(owner: string, { writes, position }: Format1): Saved {
-  const [, engine = "", ...rest] = owner.split(" ")
-  const identity = rest.slice(0, -1).join(" ")
-  const user = /^user (?!null$)(.*)/s.exec(identity)?.[1]
-  const entries = writes.map(({ writer, number, time, name, args, kinds, tenant, user: named }): Entry => {
-    unpack({ args, kinds })
-    const isWhole = owner.endsWith(` ${writer}`) && [name, kinds].every((it) => typeof it === "string")
-    if (!isWhole || ![number, time].every(Number.isSafeInteger)) throw new TypeError("a write lacks a field")
-    const author = { user, ...authorInFormat1(identity, named, tenant) }
-    return { writer, number, time, name, args, kinds, author, server: { engine }, madeAt: time }
-  })
-  return { writes: entries, position: position && `${BigInt(position)}` }
-}
-
-function authorInFormat1(identity: string, named = identity, tenant = ""): Author {
-  if (identity.startsWith("{")) {
-    const author = authorWith(JSON.parse(identity))
-    // Nothing was recorded of a token that could not be read.
-    return Object.keys(author.claims!).length > 0 ? author : { ...author, recorded: "^(?!/opaque$)", isUnknown: true }
-  }
-  const pair = lenientJson(named)
-  if (!Array.isArray(pair)) return {}
-  // That build may have failed to read the token, so this does not say that it had no issuer.
-  if (pair.every((it) => it === null)) return { claims: {}, recorded: "^$" }
-  const token = { iss: pair[0], sub: pair[1] }
-  const { subject, claims } = authorWith(token)
-  const tenants = Array.from(tenant.matchAll(/(\/.*?)=(.*?)(?: (?=\/)|$)/gs), ([, path, value]) => [path, value])
-  const recorded = identity.startsWith("user ") ? ISSUER.source : ISSUER_OR_TENANT.source
-  return { subject, claims: { ...claims, ...Object.fromEntries(tenants) }, recorded }
 }

@@ -10,7 +10,7 @@ import type { SentWrite } from "./api.js"
 import { unpackToSend } from "./args.js"
 import type { Outbox } from "./outbox.js"
 import type { Entry } from "./saved.js"
-import { TOO_OLD } from "./writers.js"
+import { OVERTAKING, TOO_OLD } from "./writers.js"
 
 /** In milliseconds. How long a request may take. It doubles each time that it runs out. */
 const REQUEST_TIME = 15_000
@@ -24,6 +24,7 @@ const PASSING = [401, 404, 405, 409]
 /** Any other 4xx may be a gateway's too. Unless it has a `refusal`, it counts only after so many in a row, which take 9 s. */
 const MAX_DENIALS = 12
 const LOST = "this write was lost, and a later one has been sent"
+const UNREAD = "this is no write: it records that a device has sent writes while its store could not be read"
 
 export interface SenderHost {
   /** The present user's writes that are not done. There are none while nothing may be sent. */
@@ -34,7 +35,7 @@ export interface SenderHost {
    * How the write is to be sent now. It throws if the write must wait. If the rows show a write that the token may not carry,
    * there is only an inquiry whether it has been applied.
    */
-  terms(entry: Entry): { token?: string; isInquiry: boolean } & Pick<SentWrite, "user" | "refusal">
+  terms(entry: Entry): { token?: string; isInquiry: boolean } & Pick<SentWrite, "user" | "refusal" | "madeAt">
   isLive(): boolean
   /** The number in a writer's row as it was last seen, or else 0. */
   numberOf(writer: string): number
@@ -47,6 +48,8 @@ export interface SenderHost {
 export class Sender {
   readonly #answeredAt = new WeakMap<Entry, number>()
   readonly #denials = new WeakMap<Entry, number>()
+  /** The writers of which Postgres has recorded that they may pass saved writes. */
+  readonly #overtakers = new Set<string>()
   #waking = new AbortController()
   #isRunning = false
   #patience = REQUEST_TIME
@@ -79,8 +82,8 @@ export class Sender {
         continue
       }
       await this.outbox.read()
-      const error =
-        this.outbox.error ?? (await this.#attempt(entry).catch((it) => (it instanceof Error ? it : new Error(`${it}`))))
+      const attempt = () => this.#attempt(entry).catch((it) => (it instanceof Error ? it : new Error(`${it}`)))
+      const error = (this.outbox.isGivenUp ? undefined : this.outbox.error) ?? (await attempt())
       this.host.attempted(error)
       failures = error ? failures + 1 : 0
       if (error) await sleep(backOff(failures), this.closed)
@@ -116,7 +119,7 @@ export class Sender {
   async #deliver(entry: Entry, signal: AbortSignal) {
     await this.host.renew(entry)
     if (entry !== this.#next() || signal.aborted) return
-    const { token, user, refusal, isInquiry } = this.host.terms(entry)
+    const { token, user, refusal, madeAt, isInquiry } = this.host.terms(entry)
     const { writer, number, name } = entry
     const after = number - 1
     const post = async (more: Partial<SentWrite>) => {
@@ -131,6 +134,12 @@ export class Sender {
       if (!isOk) throw new QueryError(describe(status, body), status)
       return void this.#answeredAt.set(entry, Date.now())
     }
+    if (this.outbox.isGivenUp && this.outbox.isOvertaking(entry) && !this.#overtakers.has(writer)) {
+      // Whoever can read the store again must learn that its writes have been passed, and only Postgres can keep that.
+      const noted = await post({ writer: OVERTAKING + writer, number: 1, after: 0, refusal: UNREAD })
+      if (!noted.isOk) throw new QueryError(describe(noted.status, noted.body), noted.status)
+      return void this.#overtakers.add(writer)
+    }
     // A row's number confirms every write up to it that has no refusal, so none is skipped. If one that has left the store was
     // applied, its refusal is a repeat and changes nothing. If not, a tab that still waits for it is told.
     const known = this.outbox.entries.filter((it) => it.writer === writer && it.number < number).at(-1)?.number ?? 0
@@ -141,7 +150,7 @@ export class Sender {
       if (signal.aborted || entry !== this.#next() || this.host.terms(entry).refusal !== refusal) return
     }
     const denials = (this.#denials.get(entry) ?? 0) + 1
-    let answer = await post(refusal === undefined ? { args: unpackToSend(entry) } : { refusal })
+    let answer = await post(refusal === undefined ? { args: unpackToSend(entry), madeAt } : { refusal })
     const { status, body } = answer
     this.#denials.delete(entry)
     if (refusal === undefined && status >= 400 && !isTransient(status) && !PASSING.includes(status)) {

@@ -1,22 +1,17 @@
 // What the store has of pending writes. A record is written once and later removed, so a list of the owners shows all that
 // any tab has done since the last list. Each record is read by itself, so one that is lost takes no other with it.
 
-import { HEAD, type Records, Timeout, WRITES } from "../device/records.js"
-import { copyOf, ownerOfCopy, pairOf } from "./earlier-tabs.js"
-import { decode, type Entry, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
+import { erase, HEAD, type Records, Timeout, WRITES } from "../device/records.js"
+import { decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
 
 /** Each call has a time limit, which includes its wait behind the others. */
 const CALLS_AT_ONCE = 16
 /** A record is lost if it alone has failed to be read so often in a row, and for so many milliseconds. */
 const [MAX_FAILURES, FAILING_TIME] = [10, 15_000]
-/** How SQLite and IndexedDB say that their files are damaged. Any other failure of a list, such as a lock, may pass. */
-const CORRUPT = /malformed|not a database|SQLITE_(CORRUPT|NOTADB)|NotReadableError/
 
 export interface StoredEvents {
   /** Whether a record may be the present user's. Trouble with any other is left for its user to hear of. */
   isOfConcern(owner: string): boolean
-  /** Where a build of format 1 would look for a write that this client has made, if it can use the store. */
-  earlierPrefixOf(entry: Entry): string | undefined
   report(error: unknown): void
 }
 
@@ -27,13 +22,7 @@ export class Stored {
   time = 0
   /** Whether all that the last list had of the present user's has been read. */
   isWhole = false
-  /** Why the store cannot be listed, if that is for good. No later client would find a write in it. */
-  #damage?: Error
   readonly #failing = new Map<string, { count: number; since: number }>()
-  /** The owners of the copies for a build of format 1, by their pair. */
-  #copies = new Map<string | undefined, string>()
-  /** The owners whose copies the store has refused. */
-  #uncopied: string[] = []
 
   constructor(
     private readonly records: Records,
@@ -43,47 +32,33 @@ export class Stored {
   /** Forgets the records that have gone, and returns the owners that must be read. */
   async list(): Promise<string[]> {
     this.isWhole = false
-    const all = await this.#owners()
+    const all = await this.records.owners()
     const owners = new Set(all.filter(isQueued))
-    const pairs = new Set(Array.from(owners, pairOf))
-    this.#copies = new Map(
-      all.filter((it) => it.startsWith(WRITES) && it.endsWith(" copy")).map((it) => [pairOf(it), it]),
-    )
-    // A copy is saved after its record, so these have outlasted theirs.
-    for (const pair of this.#copies.keys()) if (!pairs.has(pair)) void this.#removeCopy(pair)
+    // `4bf6f264` saved a copy of each write. If its removal fails, the next list tries again.
+    for (const owner of all)
+      if (owner.startsWith(WRITES) && owner.endsWith(" copy")) this.records.write(owner, new Map()).catch(() => {})
     for (const owner of this.known.keys()) if (!owners.has(owner)) this.known.delete(owner)
     for (const owner of owners) this.time = Math.max(this.time, timeIn(owner))
-    // A tab that still runs an earlier build adds to its record of format 1.
-    return [...owners].filter((owner) => this.known.get(owner)?.text.startsWith("{") ?? true)
+    return [...owners].filter((owner) => !this.known.has(owner) || isInFormat1(owner))
   }
 
   /** Reads all that it can, and then rejects if any of the present user's writes may be unread. */
-  async read(owners: string[]): Promise<void> {
+  async read(owners: string[], isFirst = true): Promise<void> {
     const damaged = new Map<string, unknown>()
     await forEach(owners, (owner) => this.#read(owner, damaged))
     for (const [owner, cause] of damaged) await this.#mend(owner, cause)
+    const earlier = owners.filter(isInFormat1)
+    // Another tab may have migrated one since the list was made.
+    if (isFirst && earlier.some((owner) => !this.known.has(owner))) return this.read(await this.list(), false)
+    // If the store has no room, the writes are sent from where they are.
+    for (const owner of earlier) await this.#migrate(owner).catch(() => {})
     this.isWhole = true
   }
 
   async add(owner: string, saved: Saved): Promise<void> {
-    if (this.#damage) throw this.#damage
     const text = encode(saved)
     await this.records.write(owner, new Map([[HEAD, text]]))
     this.known.set(owner, { ...saved, text })
-    const last = saved.writes!.at(-1)!
-    const prefix = !saved.areCancelled && this.events.earlierPrefixOf(last)
-    if (!prefix) return
-    const copy = ownerOfCopy(prefix, last)
-    this.#copies.set(pairOf(owner), copy)
-    // That build could cancel this write, and so pass an earlier one of the writer's, if it did not know of that.
-    const earlier = this.#uncopied.filter((it) => this.known.get(it)?.writes?.[0]?.writer === last.writer)
-    const writes = [...earlier.flatMap((it) => this.known.get(it)!.writes!), ...saved.writes!]
-    this.#uncopied = [...this.#uncopied.filter((it) => this.known.has(it)), owner]
-    // The write is saved, even if there is no room for this.
-    await this.records.write(copy, new Map([[HEAD, copyOf(writes)]])).then(
-      () => (this.#uncopied = this.#uncopied.filter((it) => it !== owner && !earlier.includes(it))),
-      () => {},
-    )
   }
 
   /** A record that has changed since it was read stays. */
@@ -91,7 +66,6 @@ export class Stored {
     return forEach(owners, async (owner) => {
       await this.records.write(owner, new Map([[HEAD, null]]), this.known.get(owner)!.text)
       this.known.delete(owner)
-      await this.#removeCopy(pairOf(owner))
     })
   }
 
@@ -107,7 +81,7 @@ export class Stored {
 
   /** Replaces a floor or an author, or without a `revise` removes it. */
   async note(owner: string, revise?: (former: Saved) => Saved): Promise<void> {
-    if (!revise) return void (await this.records.write(owner, new Map()))
+    if (!revise) return erase(this.records, owner)
     const { text, ...former } = await this.recall(owner)
     const record = new Map([[HEAD, encode(revise(former))]])
     // A damaged text may not come back as the store has it, and would then never match.
@@ -115,29 +89,12 @@ export class Stored {
     if (!(await this.records.write(owner, record, head))) await this.note(owner, revise)
   }
 
-  /** If it fails, the next list tries again. */
-  async #removeCopy(pair: string | undefined) {
-    const owner = this.#copies.get(pair)
-    this.#copies.delete(pair)
-    if (owner) await this.records.write(owner, new Map()).catch(() => {})
-  }
-
-  async #owners(): Promise<string[]> {
-    try {
-      const owners = await this.records.owners()
-      this.#damage = undefined
-      this.#failing.delete(WRITES)
-      return owners
-    } catch (cause) {
-      if (!CORRUPT.test(`${cause}`) || !this.#keepsFailing(WRITES)) throw cause
-      if (!this.#damage) {
-        this.#damage = new Error("the store is damaged, so any writes in it are given up, and none are saved", {
-          cause,
-        })
-        this.events.report(this.#damage)
-      }
-      return [...this.known.keys()]
-    }
+  /** The new record is saved first. A write that is in both is still sent once, since it has one writer and number. */
+  async #migrate(owner: string) {
+    const writes = this.known.get(owner)?.writes
+    if (!writes) return
+    if (writes.length > 0) await this.add(ownerOf({ writes }), { writes })
+    await this.remove([owner])
   }
 
   #keepsFailing(
@@ -193,6 +150,8 @@ export class Stored {
     this.known.delete(owner)
   }
 }
+
+const isInFormat1 = (owner: string) => !owner.startsWith(`${WRITES}at `)
 
 /** Tries every owner, and then rejects if any has failed. */
 async function forEach(owners: string[], work: (owner: string) => Promise<void>): Promise<void> {

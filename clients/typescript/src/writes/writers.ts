@@ -7,6 +7,7 @@ import { lenientJson } from "../pages.js"
 import type { State } from "../state.js"
 import type { Timer } from "../timing.js"
 import type { WritesOptions } from "./api.js"
+import { timeOfWriter } from "./outbox.js"
 import type { Entry } from "./saved.js"
 
 const COLUMNS = ["writer", "number", "refusals"]
@@ -17,6 +18,9 @@ const DAY = 86_400_000
 const KEEPING_TIME = 89 * DAY
 
 export const TOO_OLD = "this write is about 90 days old or more, and there is no record of whether it has been applied"
+
+/** A row with this before a writer's name says that the writer may have passed the writes that its device had saved. */
+export const OVERTAKING = "overtaking-"
 
 export const isOld = ({ madeAt }: Entry): boolean => Date.now() - madeAt > KEEPING_TIME
 
@@ -62,6 +66,17 @@ export class Writers {
   rows(state: State = this.parts.core.state): Map<unknown, TextRow> {
     const rows = Array.from(state.results.get(this.#query.key)!.members.keys(), (key) => state.rows.get(key)!.text)
     return new Map(rows.map((row) => [row.writer, row]))
+  }
+
+  /** The writers that may have passed saved writes, each with the time before which those were made. */
+  overtakers(): [writer: string, time: number][] {
+    const rows = this.areKnown ? [...this.rows().values()].filter((row) => row.writer?.startsWith(OVERTAKING)) : []
+    return rows.map((row) => {
+      const writer = row.writer!.slice(OVERTAKING.length)
+      // That device's clock may be ahead of Postgres's, or behind it.
+      const named = timeOfWriter(writer)
+      return [writer, Math.max(Date.parse(row.written_at ?? "") || 0, named <= Date.now() ? named : 0)]
+    })
   }
 
   numberOf(writer: string): number {

@@ -1,4 +1,4 @@
-// What the tests against a real cluster share. crates/sharedview/tests/end_to_end/cluster/client.rs starts one for each file.
+// What the tests against a real cluster share. crates/sharedview/tests/end_to_end/cluster/channels.rs starts one for each file.
 
 import assert from "node:assert/strict"
 import { once } from "node:events"

@@ -46,14 +46,17 @@ export class Delivery {
 
   /** The owners of the records that hold writes. */
   get stored(): string[] {
-    return [...this.browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor|author)$/.test(it))
+    return [...this.browser.records.byOwner.keys()].filter((it) => /^writes .*(?<!floor|author|claims)$/.test(it))
   }
 
   open(session: Session, options: Partial<ClientOptions> = {}, more: Partial<WritesOptions<never>> = {}): Page {
     return new Page(this, session, options, more)
   }
 
-  async apply({ writer, number, after, args, refusal, user }: SentWrite, token: string | undefined): Promise<Response> {
+  async apply(
+    { writer, number, after, args, refusal, user, madeAt }: SentWrite,
+    token: string | undefined,
+  ): Promise<Response> {
     const [{ database }, session] = [this.browser.world, (claimsOf(token) ?? {}) as Session]
     const { sub } = session
     if (!sub || sub !== (user ?? sub)) return new Response("", { status: 401 })
@@ -61,6 +64,11 @@ export class Delivery {
     const [last, { mark = 0, isBad = false }] = [Number(row?.number ?? 0), (args ?? {}) as Partial<Mark>]
     if (last < after) return new Response("", { status: 409 })
     if (last < number) {
+      const passes = (it: Record<string, unknown>) =>
+        /^overtaking-/.test(`${it.writer}`) &&
+        it.writer !== `overtaking-${writer}` &&
+        Date.parse(`${it.written_at}`) > madeAt!
+      if (database.result({ name: "writers", user: sub }).some(passes)) return new Response("", { status: 409 })
       if (isBad) return Response.json({ refusal: "bad" }, { status: 422 })
       database.commit(({ writers }) => {
         const refusals = JSON.stringify({ ...JSON.parse(row?.refusals ?? "{}"), [number]: refusal })
@@ -169,7 +177,8 @@ export class Page {
   erase() {
     for (const mark of this.pending) this.delivery.made.get(mark)!.isErased = true
     this.delivery.pages.delete(this)
-    void this.tab.client.close({ erase: true }).finally(() => this.tab.crash())
+    const crash = () => this.tab.crash()
+    this.tab.client.close({ erase: true }).then(crash, crash)
   }
 
   crash() {

@@ -34,6 +34,8 @@ export class Engine {
   readonly refusals: number[] = []
   /** Whether new links take shapes that have no rows yet. */
   opens = false
+  /** The claims that its shapes use. With none it answers 404, as an engine with no named shapes does. */
+  claims?: string[] = ["/sub", "/team", "/company", "/org_id"]
   readonly WebSocket: new (
     url: string,
   ) => unknown
@@ -73,6 +75,8 @@ export class Engine {
     this.log.push(address)
     if (init.method === "POST") return this.#post(init)
     const url = new URL(address)
+    if (url.pathname === "/v1/shapes")
+      return Response.json({ claims: this.claims }, { status: this.claims ? 200 : 404 })
     const response = this.#answer(url, new Headers(init.headers).get("authorization")?.slice(7))
     return new Promise((resolve) => {
       const answer = (given = response) => {

@@ -174,6 +174,11 @@ async fn a_guess_is_what_postgres_then_has() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_api_bounds_a_denial_and_stops_an_overtaken_write() -> Result<()> {
+    run("delivery", None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writes_are_shown_and_applied_once_while_tabs_and_nodes_die() -> Result<()> {
     run("writes", Some(install::chromium()?)).await
 }
