@@ -1,6 +1,15 @@
 # The bugs
 
-This page has two lists: [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [those found earlier](#the-bugs-found-earlier).
+This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [those found earlier](#the-bugs-found-earlier).
+
+# The bugs of `4bf6f264`
+
+- [A full disk stopped every write](full-disk-stops-every-write.md): `reread/full-disk-stops-every-write`
+- [A renewed token held saved writes for good](renewed-token-holds-saved-writes-for-good.md): `reread/renewed-token-holds-saved-writes-for-good`
+- [A write without a grant blocked all later writes](write-without-a-grant-blocks-all-later-writes.md): `reread/write-without-a-grant-blocks-all-later-writes`
+- [A nested organization claim was silently ignored](nested-organization-claim-is-silently-ignored.md): `reread/nested-organization-claim-is-silently-ignored`
+- [A failed erasure at sign-out was reported as done](failed-erasure-at-sign-out-is-reported-as-done.md): `reread/failed-erasure-at-sign-out-is-reported-as-done`
+- [A former user's saved rows were shown behind a gateway](former-users-saved-rows-are-shown-behind-a-gateway.md)
 
 # The bugs of `e2cbe868`
 
