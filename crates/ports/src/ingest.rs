@@ -56,7 +56,7 @@ impl FillRequest {
 pub enum FillPart {
     /// About a megabyte of rows of the requested groups, in no order. With none, it says that the read is advancing.
     Rows(Vec<Row>),
-    /// The last part. A Postgres snapshot does not correspond to one position. The rows reflect every transaction up
+    /// The last part. A Postgres snapshot does not correspond to one position. Each row reflects every transaction up
     /// to `visible_through`, none after `watermark`, and any subset of those in between. Applying the changes after
     /// `visible_through` to them gives the exact groups at `watermark` or any later position.
     End { visible_through: Position, watermark: Position },

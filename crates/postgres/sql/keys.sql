@@ -226,14 +226,15 @@ $$;
 
 -- Refuses the table if two of its rows have one key. This is a read as in reads.sql, and `reader` is the call that
 -- `open_reader` returned. It raises `lock_not_available` if a migration has got in its way. It uses no index, since one that
--- was switched off lacks rows.
-CREATE OR REPLACE FUNCTION @name@.refuse_duplicates(root oid, reader text) RETURNS void LANGUAGE plpgsql
+-- was switched off lacks rows. `slice` is a condition on the table `t`.
+DROP FUNCTION IF EXISTS @name@.refuse_duplicates;
+CREATE FUNCTION @name@.refuse_duplicates(root oid, reader text, slice text DEFAULT 'true') RETURNS void LANGUAGE plpgsql
 SET enable_indexscan = off SET enable_indexonlyscan = off SET enable_bitmapscan = off SET enable_seqscan = on AS $$
 DECLARE
   name text := root::regclass;
   columns text := @name@.key_columns(root);
-  query text := format('SELECT jsonb_build_object(%L, %L::regclass::oid::int8, %L, EXISTS (SELECT FROM %s t WHERE true GROUP BY %s HAVING count(*) > 1))',
-    'table', name, 'has_duplicates', name, columns);
+  query text := format('SELECT jsonb_build_object(%L, %L::regclass::oid::int8, %L, EXISTS (SELECT FROM %s t WHERE %s GROUP BY %s HAVING count(*) > 1))',
+    'table', name, 'has_duplicates', name, slice, columns);
   receipt jsonb;
 BEGIN
   IF columns IS NULL THEN RAISE lock_not_available; END IF;

@@ -133,6 +133,7 @@ pub async fn check(session: &SessionState, writer: &[Xid], position: Position) -
         None => call(session, "SELECT @name@.take_outcome()", &[]).await?,
     };
     session.has_catalog_changed.store(true, Ordering::SeqCst);
+    session.lock_budget.note_catalog_check();
     match outcome.secret == session.acquired.installation.secret {
         true => Ok(outcome),
         false => Err(Error::UnannouncedMigration),

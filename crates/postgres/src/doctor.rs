@@ -17,7 +17,7 @@ use crate::installation::{
     Condition, SchemaState, administrator_script, grants_script, publication_script, upgrade_script,
 };
 use crate::setup::Server;
-use crate::{neighbours, others_triggers, promotion, unfit_tables, wal_cost};
+use crate::{lock_budget, neighbours, others_triggers, promotion, unfit_tables, wal_cost};
 
 /// The fix for a role that works without the administrator's script, which is long and which it may have nobody to
 /// run.
@@ -66,6 +66,7 @@ pub async fn doctor(config: &Config) -> Result<Vec<Finding>, IngestError> {
     findings.extend(examine_sessions(&mut connection, &target, config).await?);
     findings.extend(examine_walsender(&mut connection, &server).await?);
     findings.extend(others_triggers::examine(&mut connection, installation.schema).await?);
+    findings.extend(examine_lock_room(&mut connection, &server).await?);
     findings.extend(wal_cost::examine(&mut connection).await?);
     findings.extend(promotion::examine(&mut connection, &target).await?);
     // A running engine may have the last walsender that the server allows.
@@ -128,6 +129,18 @@ async fn examine_skipping(connection: &mut Connection, server: &Server) -> Resul
         ),
     }
     Ok(findings.0)
+}
+
+async fn examine_lock_room(connection: &mut Connection, server: &Server) -> Result<Vec<Finding>> {
+    let mut findings = match lock_budget::examine(connection).await {
+        // The check of sessions says who has the lock.
+        Err(error) if error.is_contention() => Vec::new(),
+        found => found?,
+    };
+    if let Some(provider) = &server.provider {
+        findings.iter_mut().for_each(|finding| fit_to_provider(finding, &provider.role));
+    }
+    Ok(findings)
 }
 
 /// The SQL with which a superuser installs the schema and the event triggers for the engine's role.

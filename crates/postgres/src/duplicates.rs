@@ -72,14 +72,24 @@ async fn scan(session: &SessionState, table: TableId) -> Result<()> {
     let mut connection = session.pool.lease_for_rows(Priority::Scan).await?;
     let open = session.target.sql("SELECT @name@.open_reader($1) FROM @name@.skip_check()");
     let (_, reader): (bool, String) = answered(connection.json(&open, &[oid])).await?;
-    let (sql, parameters) = (session.target.sql("SELECT @name@.refuse_duplicates($1, $2)"), [oid, &reader]);
-    // Nobody takes the parts by which a read shows that it is advancing.
-    let (watch, (parts, _)) = (Watch::of(&connection, (table, false), 0), mpsc::channel(1));
-    tokio::select! {
-        biased;
-        outcome = connection.execute(&sql, &parameters) => outcome,
-        error = watch.lost(session, &parts) => Err(error),
+    let needs = session.lock_budget.needs(&mut connection, table).await?;
+    let column = "SELECT to_json(coalesce(min(attname::text), '')) FROM pg_attribute WHERE attrelid = $1 AND attnum = $2::int + 1";
+    let column: String =
+        answered(connection.json(column, &[oid, &needs.column().unwrap_or(0).to_string()])).await?;
+    let sql = session.target.sql("SELECT @name@.refuse_duplicates($1, $2, $3)");
+    // Rows with one key are in one slice.
+    for slice in &needs.slices {
+        let _allowance = session.lock_budget.admit(&needs, slice.locks, Priority::Scan).await?;
+        let parameters = [oid, &reader, &slice.narrow("true", &column)];
+        // Nobody takes the parts by which a read shows that it is advancing.
+        let (watch, (parts, _)) = (Watch::of(&connection, (table, false), 0), mpsc::channel(1));
+        tokio::select! {
+            biased;
+            outcome = connection.execute(&sql, &parameters) => outcome?,
+            error = watch.lost(session, &parts) => return Err(error),
+        }
     }
+    Ok(())
 }
 
 /// Several joins can wait for one scan.
@@ -89,6 +99,7 @@ fn copy(error: &Error) -> Error {
             Error::Server { code: code.clone(), message: message.clone(), context: context.clone() }
         }
         Error::Outage(outage) => Error::Outage(outage.clone()),
+        Error::Misconfigured(message) => Error::Misconfigured(message.clone()),
         other => Error::Outage(Outage::Source(other.to_string())),
     }
 }

@@ -12,7 +12,8 @@
 //! if there are no triggers. `gate` gathers events into batches.
 //!
 //! **Reading.** `read` fills groups with the statement in `read_sql`, on connections from `pool`. `visibility`
-//! relates a read's snapshot to log positions, and `locks` keeps a locked table from delaying the others.
+//! relates a read's snapshot to log positions, and `locks` keeps a locked table from delaying the others. `lock_budget`
+//! keeps reads from filling Postgres's table of locks, and `lock_needs` slices a table that has too many partitions for that.
 //!
 //! **Watching.** `monitor` polls for what the stream cannot show, and `symptoms` collects it for the health check.
 //! It also has `restart_points` written, from which the next leader's walsender can start.
@@ -45,6 +46,8 @@ mod incarnations;
 mod inference;
 mod installation;
 mod leftovers;
+mod lock_budget;
+mod lock_needs;
 mod locks;
 mod message;
 mod money;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use sv_model::{Catalog, Position, Table, TableId};
+use sv_ports::Priority;
 use tokio::time::{sleep, timeout};
 
 use crate::catalog_check::Detection;
@@ -153,7 +154,6 @@ impl Monitor<'_> {
 
     /// On the last try, a table that cannot be checked leaves, so that it does not stop all the others.
     async fn round(&mut self, is_last_try: bool) -> Result<()> {
-        let recheck = self.session.target.sql("SELECT @name@.recheck($1), @name@.depart_if_unscanned($1)");
         let catalog = self.session.catalog.borrow().clone().unwrap_or_default();
         // Polling misses a change to what it does not watch, such as a role.
         let has_changed = self.session.has_catalog_changed.swap(false, Ordering::SeqCst)
@@ -168,10 +168,12 @@ impl Monitor<'_> {
         }
         let mut is_complete = is_settled || self.keep_tables_writable().await?;
         for (table, fingerprint) in changed {
-            match answered(self.connection.execute(&recheck, &[&table.id.0.to_string()])).await {
-                Ok(()) => drop(self.checked.insert(table.id, (table, fingerprint))),
-                Err(error) if error.is_contention() => is_complete = false,
-                Err(error @ Error::Server { .. }) if is_last_try => {
+            match self.recheck(table.id).await {
+                Ok(true) => drop(self.checked.insert(table.id, (table, fingerprint))),
+                Ok(false) => is_complete = false,
+                Err(error @ (Error::Server { .. } | Error::Misconfigured(_)))
+                    if is_last_try || matches!(error, Error::Misconfigured(_)) =>
+                {
                     tracing::warn!(%error, table = %table.name, "cannot check a table, so its clients refetch");
                     let depart = self.session.target.sql("SELECT @name@.record_departure($1)");
                     answered(self.connection.execute(&depart, &[&table.id.0.to_string()])).await?;
@@ -182,6 +184,20 @@ impl Monitor<'_> {
         is_complete &= is_settled || self.put_back_identities().await?;
         self.settled = is_complete.then_some(catalog);
         self.sweeper.sweep_if_due(&mut self.connection, self.session, !is_settled).await
+    }
+
+    /// Returns false if the table was locked, or if reads left no room to lock its partitions.
+    async fn recheck(&mut self, table: TableId) -> Result<bool> {
+        let SessionState { target, lock_budget, .. } = self.session;
+        let recheck = async {
+            let needs = lock_budget.needs(&mut self.connection, table).await?;
+            let admission = lock_budget.admit(&needs, needs.relations, Priority::Move);
+            let Ok(allowance) = timeout(INTERVAL / 2, admission).await else { return Ok(false) };
+            let _allowance = allowance?;
+            let sql = target.sql("SELECT @name@.recheck($1), @name@.depart_if_unscanned($1)");
+            answered(self.connection.execute(&sql, &[&table.0.to_string()])).await.map(|()| true)
+        };
+        recheck.await.or_else(|error: Error| if error.is_contention() { Ok(false) } else { Err(error) })
     }
 
     /// Does what the event triggers have missed, or what they would do if there are none. Returns false if a table was locked.

@@ -1,5 +1,6 @@
 //! Filling groups. One statement, in one round trip, reads the rows, reports its snapshot and commits the watermark.
-//! `read_sql` writes that statement, and `sql/reads.sql` explains with whose rights it runs.
+//! `read_sql` writes that statement, and `sql/reads.sql` explains with whose rights it runs. A table with very many
+//! partitions takes one for each of its [slices](crate::lock_needs).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +10,15 @@ use futures::StreamExt;
 use serde::Deserialize;
 use smallvec::SmallVec;
 use sv_model::{Column, JsonStep, Key, KeyForm, KeySpec, Position, Row, Table, TypeKind};
-use sv_ports::{Fill, FillPart, IngestError, KeysToRead, Priority};
+use sv_ports::{Fill, FillPart, IngestError, KeysToRead, Priority, Turn};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Connection, answered, array, quote};
 use crate::decoder::{Layout, available};
 use crate::error::{Error, Result, code};
+use crate::lock_budget::Allowance;
+use crate::lock_needs::{LockNeeds, Slice};
 use crate::locks::QUEUEING_LOCK_TIMEOUT;
 use crate::pool::Lease;
 use crate::read_sql::{self, KeyPart};
@@ -28,9 +31,11 @@ const PART_BYTES: usize = 1 << 20;
 const READER_TIMEOUT: Duration = Duration::from_secs(30);
 const TEXT_OID: u32 = 25;
 /// Postgres ends a scan of keys after this long. It holds a snapshot, which keeps vacuum from removing rows.
-const KEY_SCAN_TIMEOUT: &str = "30s";
+const KEY_SCAN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a scan of keys looks for a session that is waiting for its lock.
 const GIVE_WAY_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a read that waits for room for its locks says that it is advancing.
+const WAITING_INTERVAL: Duration = Duration::from_secs(2);
 const QUERY_CANCELED: &str = "57014";
 
 /// The statement's last row. Rows are read by name, so it also says what those names meant.
@@ -67,7 +72,11 @@ pub async fn start(
     if !session.locked.lock().admit(table.id, Instant::now()) {
         return Err(Error::TableLocked(table.name.clone()));
     }
-    let lease = session.during(session.pool.lease_for_rows(priority)).await?;
+    let take_turns = async {
+        let turn = session.lock_budget.turn_to_read(table.id, &by, priority).await;
+        Ok((turn, session.pool.lease_for_rows(priority).await?))
+    };
+    let (turn, lease) = session.during(take_turns).await?;
     let is_of_keys = keys.is_none();
     let keys = keys.map_or(Ok(Vec::new()), |keys| keys()).map_err(Error::Outage)?;
     metrics::counter!("sharedview_source_groups_read_total").increment(keys.len() as u64);
@@ -89,11 +98,14 @@ pub async fn start(
         is_of_keys,
         parts,
         queueing,
+        priority,
+        slice: None,
+        scan_time_left: KEY_SCAN_TIMEOUT,
         has_sent_rows: false,
     };
     // The read has a task of its own, so that the connection is given back even if the fill is never polled.
     tokio::spawn(async move {
-        let end = match session.during(read.run(lease)).await {
+        let end = match session.during(read.run(lease, turn)).await {
             Err(error) if error.is_contention() => {
                 session.locked.lock().note_locked(read.table.id, Instant::now());
                 Err(Error::TableLocked(read.table.name.clone()))
@@ -135,29 +147,100 @@ struct Read {
     /// The columns of the key.
     columns: Vec<Column>,
     is_indexed: bool,
+    /// A scan of keys has none to look for. If it has several slices, these are the keys that it has sent.
     keys: HashSet<Key>,
     /// Whether it is a scan of all keys.
     is_of_keys: bool,
     /// Set if this is the one read that may wait for a lock.
     queueing: Option<OwnedSemaphorePermit>,
     parts: mpsc::Sender<Result<FillPart, IngestError>>,
-    /// Whether any rows have been sent. The read cannot then start again, since its parts would be from two
+    priority: Priority,
+    /// The slice that is being read, and the name of its column, if there are several.
+    slice: Option<(Slice, String)>,
+    scan_time_left: Duration,
+    /// Whether any of the slice's rows have been sent. It cannot then start again, since its parts would be from two
     /// snapshots.
     has_sent_rows: bool,
 }
 
 impl Read {
-    async fn run(&mut self, mut connection: Lease) -> Result<FillPart> {
+    async fn run(&mut self, mut connection: Lease, turn: Option<Turn>) -> Result<FillPart> {
+        let session = self.session.clone();
         // A copy is taken now, since the shared list may later lose commits that only a newer snapshot than ours
         // sees.
-        let mut pending_commits = self.session.pending_commits.lock().clone();
-        let key_bytes = self.keys.iter().map(|key| key.encoded().len()).sum();
-        let watch = Watch::of(&connection, (self.table.id, self.is_indexed), key_bytes);
+        let mut pending_commits = session.pending_commits.lock().clone();
+        let outcome = self.read_slices(&session, &mut connection).await;
+        drop((connection, turn, self.queueing.take()));
+        // The next attempt should not be given another connection that was lost with this one.
+        if let Err(Error::Timeout) = outcome {
+            session.pool.replace_idle().await;
+        }
+        let (first_snapshot, watermark) = outcome?;
+        pending_commits.remove_visible(&first_snapshot);
+        session.pending_commits.lock().remove_visible(&first_snapshot);
+        // Until the watermark comes through, a failover could still erase a commit that the read saw.
+        let _ = session.decoded.subscribe().wait_for(|decoded| *decoded >= watermark).await;
+        Ok(FillPart::End { visible_through: pending_commits.visible_through(), watermark })
+    }
+
+    /// Returns the first slice's snapshot, and the last one's watermark.
+    async fn read_slices(
+        &mut self,
+        session: &SessionState,
+        connection: &mut Connection,
+    ) -> Result<(Snapshot, Position)> {
+        let needs = session.lock_budget.needs(connection, self.table.id).await?;
+        let slices =
+            if self.is_of_keys { needs.slices.clone() } else { needs.slices_for(&self.by, self.keys.len()) };
+        let column = match needs.column().filter(|_| slices.len() > 1) {
+            Some(slot) => Some(self.table.column(slot).ok_or_else(|| changed(&self.table))?.name.to_string()),
+            None => None,
+        };
+        let (mut first_snapshot, mut watermark) = (None, Position::default());
+        for slice in slices {
+            let _allowance = self.wait_for_room(session, &needs, slice.locks).await?;
+            (self.slice, self.has_sent_rows) = (Some(slice).zip(column.clone()), false);
+            let began = Instant::now();
+            let receipt = self.read_slice(connection).await?;
+            self.scan_time_left = self.scan_time_left.saturating_sub(began.elapsed());
+            first_snapshot.get_or_insert(receipt.snapshot);
+            watermark = receipt.watermark;
+            if self.slice.is_some() {
+                self.say_it_advances()?;
+            }
+        }
+        Ok((first_snapshot.expect("there is a slice"), watermark))
+    }
+
+    async fn wait_for_room<'a>(
+        &self,
+        session: &'a SessionState,
+        needs: &LockNeeds,
+        locks: u32,
+    ) -> Result<Allowance<'a>> {
+        let mut admission = std::pin::pin!(session.lock_budget.admit(needs, locks, self.priority));
+        loop {
+            match timeout(WAITING_INTERVAL, &mut admission).await {
+                Ok(allowance) => return allowance,
+                Err(_) => self.say_it_advances()?,
+            }
+        }
+    }
+
+    /// It fails if nobody wants the rows any more.
+    fn say_it_advances(&self) -> Result<()> {
+        _ = self.parts.try_send(Ok(FillPart::Rows(Vec::new())));
+        if self.parts.is_closed() { Err(Error::Abandoned) } else { Ok(()) }
+    }
+
+    async fn read_slice(&mut self, connection: &mut Connection) -> Result<Receipt> {
+        let key_bytes = self.keys.iter().filter(|_| !self.is_of_keys).map(|key| key.encoded().len()).sum();
+        let watch = Watch::of(connection, (self.table.id, self.is_indexed), key_bytes);
         let (session, parts) = (self.session.clone(), self.parts.clone());
         let (backend, is_of_keys) = (connection.backend.to_string(), self.is_of_keys);
         let receipt = tokio::select! {
             biased;
-            receipt = self.select_with_retries(&mut connection) => receipt,
+            receipt = self.select_with_retries(connection) => receipt,
             error = watch.lost(&session, &parts) => Err(error),
             () = until_in_the_way(&session, &backend), if is_of_keys => Err(Error::GaveWay),
         };
@@ -166,11 +249,6 @@ impl Read {
             _ = session
                 .call::<bool>(Priority::Move, "SELECT to_json(pg_cancel_backend($1))", &[&backend])
                 .await;
-        }
-        drop((connection, self.queueing.take()));
-        // The next attempt should not be given another connection that was lost with this one.
-        if let Err(Error::Timeout) = receipt {
-            session.pool.replace_idle().await;
         }
         let receipt = receipt?;
 
@@ -185,11 +263,7 @@ impl Read {
         if receipt.table != self.table.id.0 || !has_same_columns || receipt.has_unknown_member {
             return Err(changed(&self.table));
         }
-        pending_commits.remove_visible(&receipt.snapshot);
-        self.session.pending_commits.lock().remove_visible(&receipt.snapshot);
-        // Until the watermark comes through, a failover could still erase a commit that the read saw.
-        let _ = self.session.decoded.subscribe().wait_for(|decoded| *decoded >= receipt.watermark).await;
-        Ok(FillPart::End { visible_through: pending_commits.visible_through(), watermark: receipt.watermark })
+        Ok(receipt)
     }
 
     /// Two failures can be put right. Postgres reports both before it has found any row.
@@ -210,7 +284,8 @@ impl Read {
             } else if error.is(code::DATATYPE_MISMATCH) || error.is(code::UNDEFINED_TABLE) {
                 return Err(changed(&self.table));
             } else if self.is_of_keys && error.is(QUERY_CANCELED) {
-                let message = format!("the keys of {} take over {KEY_SCAN_TIMEOUT} to scan", self.table.name);
+                let message =
+                    format!("the keys of {} take over {KEY_SCAN_TIMEOUT:?} to scan", self.table.name);
                 return Err(Error::Server { code: code::REFUSED.into(), message, context: String::new() });
             } else if !(error.is(code::DATA_EXCEPTION) && self.drop_invalid_keys(connection).await?) {
                 return Err(error);
@@ -286,6 +361,10 @@ impl Read {
             true => ("true".into(), Vec::new()),
             false => read_sql::condition(key_parts, &Vec::from_iter(&self.keys)),
         };
+        let condition = match &self.slice {
+            Some((slice, column)) => slice.narrow(&condition, column),
+            None => condition,
+        };
         let only = self.is_of_keys.then_some(&self.columns[..]);
         let reader = self.reader(connection).await?;
         let sql = read_sql::statement(&self.session.target.name, &self.table, only, &condition, &reader);
@@ -296,7 +375,7 @@ impl Read {
         if self.queueing.is_some() {
             connection.set_next_lock_timeout(QUEUEING_LOCK_TIMEOUT)?;
         } else if self.is_of_keys {
-            connection.set_next_statement_timeout(KEY_SCAN_TIMEOUT)?;
+            connection.set_next_statement_timeout(&self.scan_time_left.as_millis().max(1).to_string())?;
         }
         connection.send_statement(&sql, &parameters).await?;
         let mut receipt = None;
@@ -320,11 +399,12 @@ impl Read {
     }
 
     async fn next_part(
-        &self,
+        &mut self,
         connection: &mut Connection,
         receipt: &mut Option<Receipt>,
     ) -> Result<(Vec<Row>, bool)> {
-        let (layout, count) = (Layout::of(&self.table), available(&self.table).count());
+        let table = self.table.clone();
+        let (layout, count) = (Layout::of(&table), available(&table).count());
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while bytes < PART_BYTES {
             let Some(mut cells) = connection.next_row().await? else { return Ok((rows, false)) };
@@ -334,8 +414,12 @@ impl Read {
                 continue;
             }
             let row = layout.row((0..count).map(|_| cells.cell()).collect::<Result<SmallVec<[_; 24]>>>()?);
-            // Postgres also takes `07` for 7, but that is another group's key.
-            if self.is_of_keys || self.by.keys(&row).iter().any(|key| self.keys.contains(key)) {
+            let is_wanted = match self.is_of_keys {
+                true => self.slice.is_none() || self.keys.insert(self.by.key(&row)),
+                // Postgres also takes `07` for 7, but that is another group's key.
+                false => self.by.keys(&row).iter().any(|key| self.keys.contains(key)),
+            };
+            if is_wanted {
                 bytes += size_of::<Row>() + row.encoded().len();
                 rows.push(row);
             }

@@ -22,7 +22,7 @@ fn parameter(number: usize) -> String {
     computed(&format!("quote_literal(${number}::text)"))
 }
 
-fn literal(text: &str) -> String {
+pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 

@@ -29,6 +29,7 @@ use crate::duplicates::{self, Scans};
 use crate::error::{Error, Result, code};
 use crate::hosts::Primary;
 use crate::installation::Installation;
+use crate::lock_budget::LockBudget;
 use crate::locks::LockedTables;
 use crate::money::MoneyLocale;
 use crate::pool::Pool;
@@ -98,6 +99,7 @@ pub struct SessionState {
     /// Set when another connection finds that the walsender no longer has the slot.
     pub has_lost_slot: AtomicBool,
     pub locked: Mutex<LockedTables>,
+    pub lock_budget: LockBudget,
     pub symptoms: Mutex<Symptoms>,
     pub key_scans: Scans,
     pub standbys: Mutex<StandbyCount>,
@@ -125,6 +127,7 @@ impl SessionState {
             has_catalog_changed: AtomicBool::new(false),
             has_lost_slot: AtomicBool::new(false),
             locked: Mutex::default(),
+            lock_budget: LockBudget::default(),
             symptoms: Mutex::default(),
             key_scans: Scans::default(),
             standbys: Mutex::default(),
@@ -302,6 +305,13 @@ impl SessionState {
         {
             return Ok(false);
         }
+        // The last step locks every partition.
+        let count = async {
+            let mut connection = self.pool.lease(Priority::FirstSync).await?;
+            self.lock_budget.needs(&mut connection, id).await
+        };
+        let needs = self.during(count).await?;
+        let _allowance = self.lock_budget.admit(&needs, needs.relations, Priority::FirstSync).await?;
         let announce = "SELECT to_json(@name@.announce_join($1, $2, true)) FROM @name@.skip_check($1)";
         self.call(Priority::FirstSync, announce, &[oid[0], &versions]).await
     }

@@ -36,6 +36,7 @@ mod impostors;
 mod inferred;
 mod leftovers;
 mod lock_order;
+mod lock_room;
 mod locked_types;
 mod logical_messages;
 mod long_checks;
