@@ -36,7 +36,8 @@ SELECT json_build_object(
     AND coalesce((SELECT entry FROM pg_db_role_setting, unnest(setconfig) entry
       WHERE setrole IN (0, r.oid) AND setdatabase IN (0, db.oid) AND starts_with(entry, 'search_path=')
       ORDER BY setrole DESC, setdatabase DESC LIMIT 1), '$user') LIKE '%$user%'),
-  'has_other_subscribers', EXISTS (SELECT FROM pg_replication_slots
+  -- From Postgres 16 a subscriber's slot can be on a standby. That does not show here, nor does a standby that is away.
+  'may_have_subscribers', current_setting('server_version_num')::int >= 160000 OR EXISTS (SELECT FROM pg_replication_slots
     WHERE datoid = db.oid AND plugin = 'pgoutput' AND slot_name NOT LIKE 'sharedview%'),
   'schema', (SELECT json_build_object(
       -- We run its functions, so its owner can do whatever we can.

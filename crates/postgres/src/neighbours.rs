@@ -43,7 +43,7 @@ pub fn examine(server: &Server, found: &Condition, target: &Target) -> Vec<Findi
         });
     }
     if let Some(publication) = &server.all_tables_publication
-        && server.has_other_subscribers
+        && server.may_have_subscribers
         && server.schema.as_ref().is_some_and(|schema| schema.would_outgrow_subscribers)
     {
         findings.push(Finding {
@@ -52,17 +52,20 @@ pub fn examine(server: &Server, found: &Condition, target: &Target) -> Vec<Findi
                 "the publication {publication} is FOR ALL TABLES, and the upgrade adds a table and a column to the \
                 schema {name}. A Postgres subscriber that lacks them would stop replicating"
             ),
-            // The types are the real ones, since the subscriber may be a full copy.
+            // The types are the real ones, since the subscriber may be a full copy. Such a one finds a row by comparing
+            // all of its columns, which it cannot do with the types that three of them had.
             fix: format!(
                 "-- on each Postgres subscriber, run: ALTER TABLE {name}.watched ADD IF NOT EXISTS key_indexes jsonb; \
                 CREATE TABLE IF NOT EXISTS {name}.key_choices (rank int, relation oid, key_numbers int2[], schema_name name, \
-                table_name name, key_names name[]); ALTER TABLE {name}.key_choices REPLICA IDENTITY FULL;\n\
+                table_name name, key_names name[]); ALTER TABLE {name}.key_choices REPLICA IDENTITY FULL; \
+                ALTER TABLE {name}.judged ALTER snapshot TYPE text; ALTER TABLE {name}.inferred ALTER migration TYPE text; \
+                ALTER TABLE {name}.facts ALTER message TYPE text;\n\
                 -- then, or if there is none, run here: COMMENT ON TABLE {name}.watched IS 'subscribers have key_indexes';"
             ),
         });
     } else if let Some(publication) = &server.all_tables_publication {
         // An operator who makes the schema, even an empty one, has chosen to go ahead.
-        let is_unasked = server.schema.is_none() && server.has_other_subscribers;
+        let is_unasked = server.schema.is_none() && server.may_have_subscribers;
         let mut fix = format!(
             "-- publish FOR TABLES IN SCHEMA instead, or make the tables of {name} on each Postgres subscriber, as \
             docs/postgres.md says"

@@ -56,8 +56,8 @@ pub struct Server {
     pub last_recovery: Option<String>,
     /// Someone else's publication `FOR ALL TABLES`, which takes in the engine's own tables too.
     pub all_tables_publication: Option<String>,
-    /// Whether something else reads publications of this database. Postgres does not say which.
-    pub has_other_subscribers: bool,
+    /// Whether something else may be reading publications of this database. Postgres does not say which.
+    pub may_have_subscribers: bool,
     /// Whether an administrator is running `pg_restore` on this database.
     pub is_restoring: bool,
     /// Whether the application's role has the schema's name, so that its unqualified names would lead there.

@@ -4,18 +4,20 @@
 use anyhow::Result;
 use sv_model::{Catalog, Position};
 use sv_ports::{Anchor, ReplicatedTime, Source};
-use sv_postgres::{Describer, PostgresSource, doctor};
+use sv_postgres::{Describer, PostgresSource, Severity, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
 use crate::follower::{Follower, ROLES, Role, dumpable, name, refusal, set_up, source_config, start, until};
 
 on_each_version!(
     the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts,
+    nor_one_that_reads_from_a_standby,
     an_upgrade_waits_until_subscribers_have_its_new_table_and_column,
     a_table_keeps_the_identity_by_which_a_subscription_finds_its_rows,
     a_later_subscription_gets_that_identity_back,
     a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it,
     a_subscriber_that_began_from_a_full_dump_goes_on,
+    so_does_one_from_an_earlier_releases_dump,
     a_publishers_engine_changes_none_of_a_subscribers_records_but_the_shapes,
     columns_with_no_equality_become_text_and_the_history_goes_on,
 );
@@ -60,6 +62,49 @@ async fn the_engine_stops_no_subscriber_unasked_and_the_documented_remedy_lasts(
     until(&subscriber, "SELECT EXISTS (TABLE t)").await
 }
 
+/// Makes the schema look like version 35, beside a publication of all tables.
+const AS_RELEASED: &str = "COMMENT ON SCHEMA sharedview IS 'Installed by sharedview: version 35, checksum 0';
+    DROP TABLE sharedview.key_choices CASCADE; ALTER TABLE sharedview.watched DROP key_indexes;
+    CREATE PUBLICATION everything FOR ALL TABLES";
+
+/// Runs the SQL with which the engine refuses to upgrade.
+async fn prepare_for_upgrade(publisher: &Postgres, subscriber: &Postgres) -> Result<()> {
+    let said = refusal(PostgresSource::new(source_config(publisher.url()))?.open(false).await);
+    let statements_after = |words| said.split_once(words).unwrap().1.rsplit_once(';').unwrap().0;
+    subscriber.execute(statements_after("subscriber, run: ").split_once("; --").unwrap().0).await?;
+    publisher.execute(statements_after("run here: ")).await
+}
+
+/// The primary has no sign of such a subscriber, so the publication alone must make the engine ask.
+async fn nor_one_that_reads_from_a_standby(options: PostgresOptions) -> Result<()> {
+    if options.version < 16 {
+        return Ok(());
+    }
+    let postgres = Postgres::start_with(options).await?;
+    let is_refused = async |words| {
+        let said = refusal(PostgresSource::new(source_config(postgres.url()))?.open(false).await);
+        let findings = doctor(&source_config(postgres.url())).await?;
+        anyhow::Ok(
+            said.contains(words)
+                && findings[0].severity == Severity::Error
+                && findings[0].fix.contains(words),
+        )
+    };
+    postgres.execute("CREATE PUBLICATION everything FOR ALL TABLES").await?;
+    assert!(is_refused("CREATE SCHEMA sharedview").await?);
+    postgres.execute("CREATE SCHEMA sharedview").await?;
+    Follower::open(&postgres.url(), Catalog::default()).await?.stop(&postgres).await?;
+
+    // Since version 38 no upgrade has added a table or a column.
+    postgres
+        .execute("COMMENT ON SCHEMA sharedview IS 'Installed by sharedview: version 38, checksum 0'")
+        .await?;
+    Follower::open(&postgres.url(), Catalog::default()).await?.stop(&postgres).await?;
+    postgres.execute(&format!("DROP PUBLICATION everything; {AS_RELEASED}")).await?;
+    assert!(is_refused("on each Postgres subscriber, run").await?);
+    Ok(())
+}
+
 async fn an_upgrade_waits_until_subscribers_have_its_new_table_and_column(
     options: PostgresOptions,
 ) -> Result<()> {
@@ -67,20 +112,13 @@ async fn an_upgrade_waits_until_subscribers_have_its_new_table_and_column(
         tokio::try_join!(start(options.clone(), TABLE), Postgres::start_with(options))?;
     follower.join("t").await?;
     follower.stop(&publisher).await?;
-    let as_released = "COMMENT ON SCHEMA sharedview IS 'Installed by sharedview: version 35, checksum 0';
-        DROP TABLE sharedview.key_choices CASCADE; ALTER TABLE sharedview.watched DROP key_indexes;
-        CREATE PUBLICATION everything FOR ALL TABLES";
-    publisher.execute(as_released).await?;
+    publisher.execute(AS_RELEASED).await?;
     let tables: String = publisher.connect().await?.query_one(documented_query(), &[]).await?.get(0);
     subscriber.execute(&format!("{TABLE}; {tables}")).await?;
     let subscribe = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", publisher.url());
     subscriber.execute(&format!("{subscribe} WITH (copy_data = false)")).await?;
 
-    let said = refusal(PostgresSource::new(source_config(publisher.url()))?.open(false).await);
-    let statements_after = |words| said.split_once(words).unwrap().1.rsplit_once(';').unwrap().0;
-    let on_subscriber = statements_after("subscriber, run: ").split_once("; --").unwrap().0;
-    subscriber.execute(on_subscriber).await?;
-    publisher.execute(statements_after("run here: ")).await?;
+    prepare_for_upgrade(&publisher, &subscriber).await?;
     let mut follower = Follower::open(&publisher.url(), Catalog::default()).await?;
     publisher.execute("CREATE TABLE keyless (n int NOT NULL UNIQUE)").await?;
     follower.join("keyless").await?;
@@ -203,31 +241,38 @@ async fn a_replicated_transactions_time_is_kept_until_the_slot_has_passed_it(
 
 /// It has the rows of the engine's tables, and compares every column to find one that the publisher changes.
 async fn a_subscriber_that_began_from_a_full_dump_goes_on(options: PostgresOptions) -> Result<()> {
-    subscribe_from_a_full_dump(options, "").await
+    subscribe_from_a_full_dump(options, false).await
 }
 
 /// The copy has the types of SQL schema 35, and no engine runs there to upgrade them.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the subscription has stopped")]
-async fn known_issue_a_subscriber_that_began_from_an_earlier_releases_full_dump_goes_on() {
-    let earlier = "ALTER TABLE sharedview.judged ALTER snapshot TYPE pg_snapshot USING snapshot::pg_snapshot;
-        ALTER TABLE sharedview.inferred ALTER migration TYPE json USING migration::json;
-        ALTER TABLE sharedview.facts ALTER message TYPE json USING message::json";
-    subscribe_from_a_full_dump(PostgresOptions::default(), earlier).await.unwrap();
+async fn so_does_one_from_an_earlier_releases_dump(options: PostgresOptions) -> Result<()> {
+    subscribe_from_a_full_dump(options, true).await
 }
 
-async fn subscribe_from_a_full_dump(options: PostgresOptions, on_the_copy: &str) -> Result<()> {
+const EARLIER_TYPES: &str =
+    "ALTER TABLE sharedview.judged ALTER snapshot TYPE pg_snapshot USING snapshot::pg_snapshot;
+    ALTER TABLE sharedview.inferred ALTER migration TYPE json USING migration::json;
+    ALTER TABLE sharedview.facts ALTER message TYPE json USING message::json";
+
+async fn subscribe_from_a_full_dump(options: PostgresOptions, is_upgraded: bool) -> Result<()> {
     let ((publisher, follower), subscriber) =
         tokio::try_join!(start(dumpable(options.clone()), TABLE), Postgres::start_with(options))?;
     follower.stop(&publisher).await?;
     let rows = "INSERT INTO sharedview.facts VALUES ('times', '{}'), ('shapes', '[]');
-        INSERT INTO sharedview.inferred VALUES (1, '{}'); CREATE PUBLICATION everything FOR ALL TABLES";
+        INSERT INTO sharedview.inferred VALUES (1, '{}')";
     publisher.execute(rows).await?;
+    match is_upgraded {
+        true => publisher.execute(&format!("{EARLIER_TYPES}; {AS_RELEASED}")).await?,
+        false => publisher.execute("CREATE PUBLICATION everything FOR ALL TABLES").await?,
+    }
     let copy = format!("pg_dump --no-privileges --no-owner | psql -p {}", subscriber.port());
     assert_eq!(publisher.shell(&copy).await?, [""; 0]);
-    subscriber.execute(on_the_copy).await?;
     let subscribe = format!("CREATE SUBSCRIPTION s CONNECTION '{}' PUBLICATION everything", publisher.url());
     subscriber.execute(&format!("{subscribe} WITH (copy_data = false, disable_on_error)")).await?;
+    if is_upgraded {
+        prepare_for_upgrade(&publisher, &subscriber).await?;
+        Follower::open(&publisher.url(), Catalog::default()).await?;
+    }
 
     let changes = "DELETE FROM sharedview.facts; DELETE FROM sharedview.inferred;
         UPDATE sharedview.judged SET timeline = NULL; INSERT INTO t VALUES (1)";
@@ -286,9 +331,7 @@ async fn columns_with_no_equality_become_text_and_the_history_goes_on(
     let mut identity = follower.stop(&postgres).await?;
     for (written_by, is_copy) in [("pg_current_xact_id()::xid", false), ("'3'", true)] {
         let earlier = format!(
-            "ALTER TABLE sharedview.judged ALTER snapshot TYPE pg_snapshot USING snapshot::pg_snapshot;
-            ALTER TABLE sharedview.inferred ALTER migration TYPE json USING migration::json;
-            ALTER TABLE sharedview.facts ALTER message TYPE json USING message::json;
+            "{EARLIER_TYPES};
             UPDATE sharedview.judged SET written_by = {written_by};
             COMMENT ON SCHEMA sharedview IS 'version 35, checksum 0'"
         );
