@@ -241,6 +241,24 @@ BEGIN
   RETURN inferred || @name@.place_departures(@name@.find_doubts(roots), writer, after, has_position);
 END $$;
 
+-- Tells `is_check_late` how old the oldest unchecked commit can be. It is younger than this session's last check too, unless
+-- somebody is holding the checks up.
+CREATE OR REPLACE FUNCTION @name@.note_unchecked_since(since timestamptz) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  since := greatest(since, nullif(current_setting('@name@.checked_at', true), '')::timestamptz);
+  BEGIN
+    LOCK @name@.judged, @name@.watched IN ROW EXCLUSIVE MODE NOWAIT;
+  EXCEPTION WHEN lock_not_available THEN
+    since := '-infinity';
+  END;
+  PERFORM set_config('@name@.unchecked_since', since::text, true);
+END $$;
+
+-- The engine reads the end of the WAL once a second, so a check that keeps up can seem over a second late.
+CREATE OR REPLACE FUNCTION @name@.is_check_late() RETURNS bool LANGUAGE sql AS $$
+  SELECT nullif(current_setting('@name@.unchecked_since', true), '')::timestamptz < clock_timestamp() - interval '3 s' IS TRUE
+$$;
+
 CREATE OR REPLACE FUNCTION @name@.current_timeline() RETURNS text LANGUAGE sql AS $$
   SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8)
 $$;
@@ -253,7 +271,11 @@ $$;
 -- such leader stops at the same one, and whatever is found happened in that transaction or a later one. That does not hold
 -- after polling, on a standby, which may lack its primary's last checks, or for an older engine, which stops at harmless
 -- writers too. What is found then has no position, and ends the history.
-CREATE OR REPLACE FUNCTION @name@.check_catalog(slot text, walsender int, writer xid[], after int8, skips_harmless bool DEFAULT false)
+--
+-- Whatever is after that position committed after the time `since`, which an older engine does not give.
+DROP FUNCTION IF EXISTS @name@.check_catalog;
+CREATE FUNCTION @name@.check_catalog(slot text, walsender int, writer xid[], after int8, skips_harmless bool DEFAULT false,
+  since timestamptz DEFAULT 'infinity')
 RETURNS json LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   checked pg_snapshot := (SELECT snapshot::pg_snapshot FROM @name@.judged);
@@ -270,6 +292,7 @@ DECLARE
   changed oid[] := '{}';
   inferred json[] := '{}';
 BEGIN
+  PERFORM @name@.note_unchecked_since(since);
   IF is_harmless AND skips_harmless THEN
     changed := ARRAY(SELECT joined FROM @name@.harmless_writers WHERE id = writer_id AND joined IS NOT NULL);
     -- Only the table that has joined is examined, so that a join costs the same in any schema. There is no earlier check
@@ -284,6 +307,7 @@ BEGIN
       inferred := @name@.examine_tables(changed, writer, NULL, after, slot, has_position);
     END IF;
   ELSIF writer = '{}' OR pg_visible_in_snapshot(writer_id, checking) AND pg_visible_in_snapshot(writer_id, checked) IS NOT TRUE THEN
+    PERFORM set_config('@name@.checked_at', now()::text, false);
     -- This row lock is taken before the slot is tested, so that `begin_checks` waits for a predecessor.
     UPDATE @name@.judged SET snapshot = checking, timeline = CASE WHEN writer <> '{}' THEN this_timeline END,
       written_by = pg_current_xact_id()::xid;
@@ -378,7 +402,7 @@ BEGIN
   passed := (SELECT last_value FROM @name@.cleared WHERE is_called AND last_value <= @name@.head());
   PERFORM @name@.doubt_replaced_key_indexes();
   PERFORM @name@.request_check(), @name@.write_watermark();
-  RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8, 'cleared', passed, 'head', @name@.head(),
+  RETURN json_build_object('probe', pg_current_xact_id()::xid::text::int8, 'cleared', passed, 'head', @name@.head(), 'read_at', now(),
     'inferred', ARRAY(SELECT migration::json FROM @name@.inferred ORDER BY noted),
     'is_check_due', EXISTS (SELECT FROM @name@.judged WHERE timeline <> @name@.current_timeline()));
 END $$;

@@ -287,11 +287,14 @@ END $$;
 
 -- For the check. Returns those of the tables whose key may have gone unenforced since the last one: an index is off, or was, or
 -- its row has been written more often than its flags explain. Such a table is scanned at its next join.
+--
+-- A check that is late also returns those whose index has been replaced, as in `doubt_replaced_key_indexes`.
 CREATE OR REPLACE FUNCTION @name@.find_unenforced_keys(roots oid[]) RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   parent oid;
   earlier jsonb;
   is_unenforced bool;
+  is_replaced bool;
   doubted oid[] := '{}';
   rewritten jsonb[];
   all_rewritten jsonb[] := '{}';
@@ -310,8 +313,10 @@ BEGIN
           WHERE root = parent AND object = parent)
     SELECT bool_or(NOT is_on OR NOT (old ->> 0)::bool OR old ->> 1 = flags AND old ->> 2 <> made::text),
         array_agg(jsonb_build_object('root', parent, 'key_index', key_index, 'visible', visible, 'place', old -> 3, 'others', old -> 4))
-          FILTER (WHERE old ->> 1 <> flags)
-      INTO is_unenforced, rewritten FROM now;
+          FILTER (WHERE old ->> 1 <> flags),
+        bool_or(old IS NULL) AND count(old) < (SELECT count(*) FROM jsonb_object_keys(earlier))
+      INTO is_unenforced, rewritten, is_replaced FROM now;
+    IF is_replaced AND @name@.is_check_late() THEN RETURN NEXT parent; END IF;
     IF is_unenforced THEN doubted := doubted || parent; ELSIF rewritten IS NOT NULL THEN all_rewritten := all_rewritten || rewritten; END IF;
   END LOOP;
   IF all_rewritten <> '{}' THEN

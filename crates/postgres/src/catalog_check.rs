@@ -17,6 +17,7 @@ use crate::client::{Connection, array};
 use crate::config::Target;
 use crate::error::{Error, Result, code};
 use crate::inference::{InferredMigration, PartitionWrite};
+use crate::lateness::HeadReading;
 use crate::session::{AcquiredSlot, SessionState};
 use crate::visibility::Snapshot;
 
@@ -90,6 +91,8 @@ pub struct Beginning {
     /// Whether the last check was on another timeline. Whatever the next one finds ends the history, so it should not
     /// wait until the stream comes to the probe.
     pub is_check_due: bool,
+    /// A time on Postgres's clock before [`Passed::head`] was read.
+    read_at: String,
     #[serde(flatten)]
     pub passed: Passed,
 }
@@ -104,10 +107,15 @@ pub struct Passed {
 }
 
 pub async fn begin(session: &SessionState) -> Result<Beginning> {
-    match session.acquired.detection {
-        Detection::Notices => call(session, "SELECT @name@.begin_checks()", &[]).await,
-        _ => call(session, "SELECT @name@.begin_polling()", &[]).await,
-    }
+    let beginning: Beginning = match session.acquired.detection {
+        Detection::Notices => call(session, "SELECT @name@.begin_checks()", &[]).await?,
+        _ => call(session, "SELECT @name@.begin_polling()", &[]).await?,
+    };
+    session
+        .recent_heads
+        .lock()
+        .note(HeadReading { head: beginning.passed.head, read_at: beginning.read_at.clone() });
+    Ok(beginning)
 }
 
 #[derive(Deserialize)]
@@ -126,8 +134,10 @@ pub struct Outcome {
 /// has stopped and then its subtransactions, or is empty if that is not known. It is an error if the history has ended.
 pub async fn check(session: &SessionState, writer: &[Xid], position: Position) -> Result<Outcome> {
     let AcquiredSlot { slot, walsender, .. } = &session.acquired;
-    let parameters = [slot, walsender, &*array(writer.iter().map(Xid::to_string)), &*position.to_string()];
-    let sql = "SELECT @name@.short_outcome(@name@.check_catalog($1, $2, $3, $4, true))";
+    let since = session.recent_heads.lock().time_before(position);
+    let parameters =
+        [slot, walsender, &*array(writer.iter().map(Xid::to_string)), &*position.to_string(), &since];
+    let sql = "SELECT @name@.short_outcome(@name@.check_catalog($1, $2, $3, $4, true, $5))";
     let outcome: Outcome = match call(session, sql, &parameters).await? {
         Some(outcome) => outcome,
         None => call(session, "SELECT @name@.take_outcome()", &[]).await?,

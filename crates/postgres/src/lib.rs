@@ -9,7 +9,7 @@
 //! events. `spool` sorts a large transaction while it is in progress, and `replay` and `savepoints` finish it at its
 //! commit. `message` is how a migration that the event triggers saw reaches the decoder in log order. `catalog_check`
 //! finds any other migration, when `catalog_notices` or `catalog_poll` calls for it, and `inference` works out what it did
-//! if there are no triggers. `gate` gathers events into batches.
+//! if there are no triggers. `lateness` tells a check whether it is late. `gate` gathers events into batches.
 //!
 //! **Reading.** `read` fills groups with the statement in `read_sql`, on connections from `pool`. `visibility`
 //! relates a read's snapshot to log positions, and `locks` keeps a locked table from delaying the others. `lock_budget`
@@ -45,6 +45,7 @@ mod hosts;
 mod incarnations;
 mod inference;
 mod installation;
+mod lateness;
 mod leftovers;
 mod lock_budget;
 mod lock_needs;

@@ -18,6 +18,7 @@ use crate::client::{Connection, answered, array};
 use crate::doctor::counts_us_as_standby;
 use crate::error::{Error, Result};
 use crate::installation::{INSTALLATION, Installation, log_repairs, repair_publication};
+use crate::lateness::HeadReading;
 use crate::leftovers::Sweeper;
 use crate::money::{self, MoneyLocale};
 use crate::promotion::{self, REPLICATION, Replication};
@@ -52,6 +53,7 @@ struct Survey {
     replication: Replication,
     /// The end of the flushed WAL.
     head: Position,
+    read_at: String,
     has_unflushed_wal: bool,
     fingerprints: Vec<String>,
 }
@@ -249,6 +251,10 @@ impl Monitor<'_> {
         self.session.pending_commits.lock().remove_visible(&survey.snapshot);
         let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);
         self.session.symptoms.lock().head = Some(survey.head);
+        self.session
+            .recent_heads
+            .lock()
+            .note(HeadReading { head: survey.head, read_at: survey.read_at.clone() });
         if let Some(walsender) = &survey.walsender {
             self.session.symptoms.lock().note_walsender(walsender.state(unsent_bytes));
             // A walsender that is decoding a huge transaction can be silent for a long time, and is not lost.

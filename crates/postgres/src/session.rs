@@ -29,6 +29,7 @@ use crate::duplicates::{self, Scans};
 use crate::error::{Error, Result, code};
 use crate::hosts::Primary;
 use crate::installation::Installation;
+use crate::lateness::RecentHeads;
 use crate::lock_budget::LockBudget;
 use crate::locks::LockedTables;
 use crate::money::MoneyLocale;
@@ -96,6 +97,7 @@ pub struct SessionState {
     pub records_limit: AtomicBool,
     /// Set by each check of the catalog, and cleared by the monitor.
     pub has_catalog_changed: AtomicBool,
+    pub recent_heads: Mutex<RecentHeads>,
     /// Set when another connection finds that the walsender no longer has the slot.
     pub has_lost_slot: AtomicBool,
     pub locked: Mutex<LockedTables>,
@@ -125,6 +127,7 @@ impl SessionState {
             unanswered: AtomicU32::new(0),
             records_limit: AtomicBool::new(false),
             has_catalog_changed: AtomicBool::new(false),
+            recent_heads: Mutex::default(),
             has_lost_slot: AtomicBool::new(false),
             locked: Mutex::default(),
             lock_budget: LockBudget::default(),

@@ -147,7 +147,7 @@ impl Stream<'_> {
             EventTable { table: installation.catalog_events, history: installation.secret.clone() };
         let (catalog, catalog_at) = session.first_catalog.get().expect("it has been followed");
         let mut decoder = Decoder::new(event_table, catalog, *catalog_at, self.position);
-        let Beginning { probe, inferred, is_check_due, passed } =
+        let Beginning { probe, inferred, is_check_due, passed, .. } =
             self.checking(catalog_check::begin(session)).await?;
         session.passed_before.get_or_init(|| passed);
         let mut notices = CatalogNotices::new(session, probe);

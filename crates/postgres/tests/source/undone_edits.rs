@@ -11,7 +11,8 @@ on_each_version!(
     a_first_mark_for_cluster_hides_no_load_with_the_index_off,
     a_check_searches_the_indexes_once_for_all_the_tables_that_were_clustered,
     a_large_catalog_tells_a_rebuild_from_a_load_with_the_index_off,
-    an_output_function_that_is_put_back_is_noticed
+    an_output_function_that_is_put_back_is_noticed,
+    an_index_that_is_replaced_while_the_stream_is_behind_hides_no_load_with_it_off,
 );
 
 fn switch(table: &str, is_on: bool) -> String {
@@ -246,8 +247,7 @@ async fn a_duplicate_that_is_left_by_a_load_between_two_checks_is_found() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the duplicate was passed on")]
-async fn known_issue_an_index_that_is_replaced_while_the_check_is_held_up_hides_no_load_with_it_off() {
+async fn an_index_that_is_replaced_while_the_check_is_held_up_hides_no_load_with_it_off() {
     let news = async {
         let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)";
         let (postgres, mut follower) = start(PostgresOptions::default(), schema).await?;
@@ -261,6 +261,37 @@ async fn known_issue_an_index_that_is_replaced_while_the_check_is_held_up_hides_
         follower.news().await
     };
     assert_eq!(news.await.unwrap()[0], "left", "the duplicate was passed on");
+}
+
+/// The walsender is stopped, so no check begins until the rebuild is over, and none waits for anything.
+async fn an_index_that_is_replaced_while_the_stream_is_behind_hides_no_load_with_it_off(
+    options: PostgresOptions,
+) -> Result<()> {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1); CREATE TABLE kept (id int PRIMARY KEY)";
+    let (postgres, mut follower) = start(options, schema).await?;
+    follower.join_all(&postgres, &["t", "kept"]).await?;
+    follower.rechecked(&postgres).await?;
+    follower.news().await?;
+    let walsender = "SELECT active_pid::text FROM pg_replication_slots WHERE NOT temporary";
+    let walsender: String = postgres.connect().await?.query_one(walsender, &[]).await?.get(0);
+    let signal = |name: &str| std::process::Command::new("kill").args([name, &walsender]).status();
+    assert!(signal("-STOP")?.success());
+    let edits = async {
+        postgres.execute(&undone_load("t")).await?;
+        postgres.execute("REINDEX TABLE CONCURRENTLY t").await?;
+        postgres.execute("ALTER TABLE kept ALTER id SET STATISTICS 10; SELECT pg_sleep(3.1)").await
+    };
+    let edited = edits.await;
+    assert!(signal("-CONT")?.success());
+    edited?;
+    assert_eq!(follower.news().await?[0], "left", "the duplicate was passed on");
+    assert!(follower.catalog.table_named(&name("kept")).is_some());
+
+    // That the last check was long ago does not make the next one late.
+    postgres.execute("SELECT pg_sleep(3.1)").await?;
+    postgres.execute("REINDEX TABLE CONCURRENTLY kept").await?;
+    assert_eq!(follower.news().await?, [""; 0]);
+    Ok(())
 }
 
 /// The catalog is then just as after a load with the old index off.
