@@ -61,49 +61,29 @@ CREATE OR REPLACE FUNCTION @name@.stopped_by_generated_columns() RETURNS oid[] L
     THEN @name@.partial_publications(coalesce(pg_partition_root(c.oid)::oid, c.oid)) <> '{}' END
 $$;
 
--- Whether somebody else has a publication from before this transaction.
-CREATE OR REPLACE FUNCTION @name@.has_older_publication() RETURNS bool LANGUAGE sql AS $$
-  SELECT EXISTS (SELECT FROM pg_publication WHERE NOT starts_with(pubname, 'sharedview') AND @name@.transaction_status(xmin) <> 'in progress')
+-- The members that must get their former identity back, if leaving our own publication is not enough.
+CREATE OR REPLACE FUNCTION @name@.members_needing_own_identity(root oid) RETURNS oid[] LANGUAGE sql STABLE AS $$
+  -- A trigger keeps its locks, so for a command on some partitions it takes none on the others, or on their table.
+  -- That table stays in our publication, where the partitions' primary keys must serve as their identity.
+  SELECT CASE WHEN @name@.event_trigger_versions() IS NOT NULL
+      AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable)
+    THEN @name@.partly_published(root) || @name@.subscribed_by_index(root) ELSE @name@.members(root) END
 $$;
 
--- Whether anybody but an engine may decode this transaction. A slot that is made later begins after the updates that overlap its
--- commit. From Postgres 16 a standby can have logical slots, which do not show here. Nor does the standby itself while it is away,
--- if it has no physical slot. So it is enough that WAL is kept for one, or that there is a publication which it may be reading.
-CREATE OR REPLACE FUNCTION @name@.may_have_other_subscribers() RETURNS bool LANGUAGE sql AS $$
-  SELECT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND NOT starts_with(slot_name, 'sharedview'))
-    OR current_setting('server_version_num')::int >= 160000 AND (EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
-      OR EXISTS (SELECT pid FROM pg_stat_get_wal_senders() WHERE state IN ('catchup', 'streaming') EXCEPT SELECT active_pid FROM pg_replication_slots)
-      OR current_setting('wal_keep_size') <> '0' OR current_setting('archive_mode') <> 'off' OR @name@.has_older_publication()
-      -- This transaction may have altered or dropped that publication. See `on_start`.
-      OR current_setting('@name@.had_publication', true) = 'on' IS TRUE)
-$$;
-
--- The lock under which `keep_writable` changes an identity.
-CREATE OR REPLACE FUNCTION @name@.identity_lock_mode() RETURNS text LANGUAGE sql AS $$
-  SELECT CASE WHEN NOT has_table_privilege('pg_class', 'UPDATE') THEN 'ACCESS EXCLUSIVE'
-    WHEN @name@.may_have_other_subscribers() THEN 'SHARE ROW EXCLUSIVE' ELSE 'SHARE UPDATE EXCLUSIVE' END
-$$;
-
--- Writes the two catalog rows that ALTER TABLE ... REPLICA IDENTITY would, and returns false if it may not. A trigger keeps its
--- locks until the migration commits, and that command's stops even readers, so it could close a cycle with the application.
--- Nor can the change wait for the commit, since the migration may update the table first.
---
--- The weaker lock keeps other commands off those rows. But an update that is running at the commit can begin under one identity
--- and end under the other, and is then logged without its old key. So writers are kept out if a subscriber could receive that.
-CREATE OR REPLACE FUNCTION @name@.set_identity_in_catalog(relation oid, identity "char", identity_index oid) RETURNS bool LANGUAGE plpgsql AS $$
+-- Why the running command on somebody else's publication must fail, with the remedy, or NULL. Such a command holds only a weak
+-- lock, and a trigger cannot change an identity safely after it. `ALTER TABLE`'s lock would last until the commit, and could close a
+-- cycle with the application. Under a weaker one, an update that spans the commit is logged without its old key.
+CREATE OR REPLACE FUNCTION @name@.objection_to_publication() RETURNS text[] LANGUAGE plpgsql AS $$
 DECLARE
-  usual text := current_setting('deadlock_timeout');
+  written name[] := ARRAY(SELECT DISTINCT pubname FROM pg_publication p JOIN (SELECT oid, xmin FROM pg_publication
+      UNION ALL SELECT prpubid, xmin FROM pg_publication_rel UNION ALL SELECT pnpubid, xmin FROM pg_publication_namespace) part(oid, made) USING (oid)
+    WHERE pubname <> '@name@' AND CASE WHEN age(made) <= 0 THEN @name@.transaction_status(made) = 'in progress' END);
 BEGIN
-  IF NOT has_table_privilege('pg_class', 'UPDATE') THEN RETURN false; END IF;
-  -- Autovacuum gives way only after this long, which is by default longer than we wait.
-  SET LOCAL deadlock_timeout = '50ms';
-  EXECUTE format('LOCK ONLY %s IN %s MODE', relation::regclass, @name@.identity_lock_mode());
-  PERFORM set_config('deadlock_timeout', usual, true);
-  UPDATE pg_index SET indisreplident = true WHERE indexrelid = identity_index;
-  UPDATE pg_class SET relreplident = identity WHERE oid = relation;
-  RETURN true;
-EXCEPTION WHEN serialization_failure THEN
-  RETURN false;
+  IF written = '{}' THEN RETURN NULL; END IF;
+  RETURN (SELECT ARRAY[string_agg(DISTINCT root::regclass::text, ', '), string_agg(restoring || ';', ' ' ORDER BY root, relation <> root, relation)]
+    FROM (SELECT root FROM unnest(@name@.prepared_tables(NULL)) root WHERE @name@.partial_publications(root) && written OFFSET 0) unfit,
+      @name@.former_identities(@name@.members_needing_own_identity(root))
+    WHERE restoring IS NOT NULL HAVING count(*) > 0);
 END $$;
 
 -- Makes a table leave if it `needs_own_identity`.
@@ -112,27 +92,23 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.keep_writable(root oid, is_monitor bool) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   members oid[];
-  locked oid[];
   due record;
+  usual text := current_setting('deadlock_timeout');
+  may_hurry bool := has_parameter_privilege('deadlock_timeout', 'SET');
 BEGIN
   IF NOT @name@.needs_own_identity(root) THEN RETURN; END IF;
-  members := @name@.partly_published(root) || @name@.subscribed_by_index(root);
-  -- A trigger keeps its locks, so for a command on some partitions it takes none on the others, or on their table.
-  -- That table stays in our publication, where the partitions' primary keys must serve as their identity.
-  IF @name@.event_trigger_versions() IS NULL
-      OR NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = root AND contype = 'p' AND NOT condeferrable) THEN
-    members := @name@.members(root);
-  END IF;
+  members := @name@.members_needing_own_identity(root);
   -- Without event triggers, leaving sooner would lose the evidence of a migration that the stream has not reached.
   IF @name@.event_trigger_versions() IS NULL THEN PERFORM @name@.require_inferred(ARRAY[root]); END IF;
   IF is_monitor AND root = ANY (members) THEN PERFORM @name@.lock_without_queueing(root, 'SHARE UPDATE EXCLUSIVE'); END IF;
   IF root = ANY (members) THEN PERFORM @name@.stop_following(root); ELSE PERFORM @name@.make_leave(root); END IF;
   IF NOT @name@.needs_own_identity(root) THEN RETURN; END IF;
-  locked := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND locktype = 'relation');
   FOR due IN SELECT * FROM @name@.former_identities(members) WHERE restoring IS NOT NULL ORDER BY relation <> root, relation LOOP
-    IF is_monitor THEN PERFORM @name@.lock_without_queueing(due.relation, @name@.identity_lock_mode(), '50ms'); END IF;
-    CONTINUE WHEN CASE WHEN due.relation <> ALL (locked) THEN @name@.set_identity_in_catalog(due.relation, due.former, due.former_index) END;
+    IF is_monitor THEN PERFORM @name@.lock_without_queueing(due.relation, 'ACCESS EXCLUSIVE', '50ms'); END IF;
+    -- Autovacuum gives way only after this long, which is by default longer than a trigger waits.
+    IF may_hurry THEN SET LOCAL deadlock_timeout = '50ms'; END IF;
     PERFORM @name@.run_without_triggers(array_remove(ARRAY[due.restoring, due.forgetting], NULL));
+    IF may_hurry THEN PERFORM set_config('deadlock_timeout', usual, true); END IF;
   END LOOP;
   IF NOT FOUND THEN RETURN; END IF;
   RAISE WARNING '@name@ has stopped syncing %, and has put back its replica identity', root::regclass
@@ -172,29 +148,35 @@ BEGIN
   IF version = @name@.publication_version(root) THEN RAISE lock_not_available; END IF;
 END $$;
 
--- Applies `keep_writable` and `withdraw_without_identity` to the tables of these relations, or with NULL to every
--- table. Those in our publication count even if they are not followed, since a table stays there after a history has
--- ended, and an administrator may have put it there in advance. So do those that still have the identity that we gave them.
--- Returns false if one could not be locked.
+-- The tables of these relations, or with NULL of all, whose writes the engine may have put at risk. Those in our publication count
+-- even if they are not followed, since a table stays there after a history has ended, and an administrator may have put it there
+-- in advance. So do those that still have the identity that we gave them.
+CREATE OR REPLACE FUNCTION @name@.prepared_tables(relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  roots oid[] := ARRAY(SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(relations) relation);
+BEGIN
+  RETURN ARRAY(SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+      WHERE pubname = '@name@' AND (relations IS NULL OR prrelid = ANY (roots))
+    UNION SELECT c.oid FROM pg_publication, pg_class c
+      WHERE pubname = '@name@' AND puballtables AND relreplident = 'f' AND NOT relispartition
+        AND (relations IS NULL OR c.oid = ANY (roots))
+    UNION SELECT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger
+      WHERE relations IS NULL AND tgname = 'sharedview_replica_identity'
+    UNION SELECT root FROM (SELECT DISTINCT unnest(roots)) it(root) WHERE EXISTS (SELECT FROM pg_trigger
+      WHERE tgrelid = ANY (@name@.members(root)) AND tgname = 'sharedview_replica_identity')
+    ORDER BY 1);
+END $$;
+
+-- Applies `keep_writable` and `withdraw_without_identity` to the `prepared_tables`. Returns false if one could not be locked.
 DROP FUNCTION IF EXISTS @name@.keep_all_writable;
 CREATE FUNCTION @name@.keep_all_writable(relations oid[], is_monitor bool DEFAULT false) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
-  roots oid[] := ARRAY(SELECT coalesce(pg_partition_root(relation)::oid, relation) FROM unnest(relations) relation);
   published oid;
   busy text;
   busy_mode text;
   is_complete bool := true;
 BEGIN
-  FOR published IN SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
-        WHERE pubname = '@name@' AND (relations IS NULL OR prrelid = ANY (roots))
-      UNION SELECT c.oid FROM pg_publication, pg_class c
-        WHERE pubname = '@name@' AND puballtables AND relreplident = 'f' AND NOT relispartition
-          AND (relations IS NULL OR c.oid = ANY (roots))
-      UNION SELECT coalesce(pg_partition_root(tgrelid)::oid, tgrelid) FROM pg_trigger
-        WHERE relations IS NULL AND tgname = 'sharedview_replica_identity'
-      UNION SELECT root FROM (SELECT DISTINCT unnest(roots)) it(root) WHERE EXISTS (SELECT FROM pg_trigger
-        WHERE tgrelid = ANY (@name@.members(root)) AND tgname = 'sharedview_replica_identity')
-      ORDER BY 1 LOOP
+  FOREACH published IN ARRAY @name@.prepared_tables(relations) LOOP
     -- A failure releases this table's locks, so the monitor's second attempt can begin by waiting for the one that was busy.
     FOR attempt IN 1..2 LOOP
       BEGIN

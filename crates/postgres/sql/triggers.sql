@@ -1,5 +1,6 @@
 -- The event triggers' functions. They run inside the application's own transactions, with the rights of whoever
 -- installed them, so they trust no search path, wait for no lock for long, and let no error out that they can record.
+-- They refuse one command on purpose: see `objection_to_publication`.
 --
 -- Any role can fire them and can make them fail, so only a command that really changed something has an effect. Any role
 -- can also set or clear their settings, at any moment. So those are only hints, and what must be true is kept in rows.
@@ -251,11 +252,13 @@ DECLARE
   publication bool;
   released oid[];
   replaced jsonb;
+  objection text[];
 BEGIN
   -- Outside the block below, so that a failure there does not undo it.
   IF TG_EVENT <> 'sql_drop' THEN
     PERFORM set_config('@name@.depth', left(current_setting('@name@.depth', true), -1), true);
   END IF;
+  <<following>>
   BEGIN
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
     IF TG_EVENT = 'sql_drop' THEN
@@ -298,6 +301,8 @@ BEGIN
       relations := relations || ARRAY(SELECT inhparent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid
         WHERE schema_name = 'pg_temp' AND object_type = 'table') || @name@.tables_tied_to_a_session();
     END IF;
+    IF publication AND TG_TAG LIKE '% PUBLICATION' THEN objection := @name@.objection_to_publication(); END IF;
+    EXIT following WHEN objection IS NOT NULL;
     -- A trigger on a temporary table is not reported as temporary.
     relations := (SELECT array_agg(relation) FROM unnest(relations) relation WHERE relation IS NOT NULL
       AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND relpersistence = 't'));
@@ -318,6 +323,12 @@ BEGIN
     PERFORM @name@.give_up(NULL, SQLERRM);
     IF SQLSTATE = 'SV005' THEN PERFORM @name@.keep_writable_after_failure(relations, publication); END IF;
   END;
+  IF objection IS NOT NULL THEN
+    RAISE object_not_in_prerequisite_state USING
+      MESSAGE = format('this publication would leave out a column of %s, whose updates would then fail', objection[1]),
+      DETAIL = '@name@ needs REPLICA IDENTITY FULL to sync a table, and Postgres then requires every publication to have all of its columns.',
+      HINT = format('Publish every column, including generated ones. Or stop syncing it, by running this first in the same transaction: %s', objection[2]);
+  END IF;
 END $$;
 
 -- Whether the running ALTER TABLE may mention the name. It is false only if it certainly does not. `context` is the
@@ -371,10 +382,6 @@ BEGIN
     -- This command fails if its transaction has written anything, and it changes no table's values.
     IF TG_TAG = 'DROP INDEX' AND current_query() COLLATE "C" ~* '\mconcurrently\M' THEN RETURN; END IF;
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
-    -- For `may_have_other_subscribers`.
-    IF TG_TAG IN ('ALTER PUBLICATION', 'DROP PUBLICATION') THEN
-      PERFORM set_config('@name@.had_publication', 'on', true) WHERE @name@.has_older_publication();
-    END IF;
     IF NOT @name@.must_avoid_followed() THEN
       IF depth = '' OR @name@.has_own_failure() THEN
         PERFORM @name@.record_unannounced_migration(@name@.changed_tables());

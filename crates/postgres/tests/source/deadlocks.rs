@@ -10,7 +10,6 @@ use crate::follower::{Follower, start, until, url_as};
 on_each_version!(
     a_trigger_that_waits_for_another_migration_causes_no_deadlock,
     a_command_on_one_partition_keeps_no_lock_on_its_table,
-    a_column_list_holds_up_neither_its_migration_nor_the_application,
     an_upgrade_of_the_schema_gives_way_to_a_trigger,
 );
 
@@ -62,38 +61,9 @@ async fn a_command_on_one_partition_keeps_no_lock_on_its_table(options: Postgres
         "ALTER TABLE t1 DISABLE TRIGGER ALL",
         "ALTER TABLE t1 REPLICA IDENTITY DEFAULT",
         "ALTER TABLE t1 SET UNLOGGED; ALTER TABLE t1 SET LOGGED",
-        "CREATE PUBLICATION other FOR TABLE t1 (id)",
+        "ALTER TABLE t1 REPLICA IDENTITY DEFAULT; CREATE PUBLICATION other FOR TABLE t1 (id)",
     ] {
         assert!(!locks_the_table(options.clone(), command).await?, "{command}");
-    }
-    Ok(())
-}
-
-/// The trigger must change the table's replica identity, or its updates would fail, even the migration's own.
-async fn a_column_list_holds_up_neither_its_migration_nor_the_application(
-    options: PostgresOptions,
-) -> Result<()> {
-    let schema = "CREATE TABLE t (id int PRIMARY KEY, tenant int NOT NULL, n int); INSERT INTO t VALUES (1, 1), (2, 1);
-        CREATE UNIQUE INDEX by_tenant ON t (tenant, id); ALTER TABLE t REPLICA IDENTITY USING INDEX by_tenant";
-    let (postgres, mut follower) = start(options, schema).await?;
-    let (migration, application) = (postgres.connect().await?, postgres.connect().await?);
-    for level in ["READ COMMITTED", "SERIALIZABLE"] {
-        follower.join("t").await?;
-        application.batch_execute("SET lock_timeout = '10s'; BEGIN; UPDATE t SET n = 1 WHERE id = 1").await?;
-        let publish = "CREATE PUBLICATION other FOR TABLE t (id, tenant) WHERE (tenant = 1)";
-        migration
-            .batch_execute(&format!(
-                "BEGIN ISOLATION LEVEL {level}; {publish}; UPDATE t SET n = 2 WHERE id = 2"
-            ))
-            .await?;
-        postgres.execute("BEGIN; LOCK t IN ROW EXCLUSIVE MODE NOWAIT; END").await?;
-        migration.batch_execute("COMMIT").await?;
-        application.batch_execute("UPDATE t SET n = 3; COMMIT; UPDATE t SET n = 4").await?;
-        assert!(follower.news().await?.contains(&"left".into()));
-        let is_as_before = "SELECT pg_get_replica_identity_index('t') = 'by_tenant'::regclass
-            AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 't'::regclass)";
-        until(&postgres, is_as_before).await?;
-        postgres.execute("DROP PUBLICATION other").await?;
     }
     Ok(())
 }
@@ -115,8 +85,7 @@ async fn an_upgrade_of_the_schema_gives_way_to_a_trigger(options: PostgresOption
 
 /// A provider's administrator may make event triggers, but may not write to the catalog.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the trigger kept a lock")]
-async fn known_issue_on_a_hosted_server_a_column_list_keeps_its_table_from_being_read() {
+async fn on_a_hosted_server_a_column_list_keeps_no_table_from_being_read() {
     let postgres = Postgres::start().await.unwrap();
     let admin = "CREATE ROLE admin LOGIN SUPERUSER REPLICATION PASSWORD 'password'; ALTER DATABASE postgres OWNER TO admin;
         SET ROLE admin; CREATE TABLE t (id int PRIMARY KEY, n int)";
@@ -130,7 +99,8 @@ async fn known_issue_on_a_hosted_server_a_column_list_keeps_its_table_from_being
     let mut follower = Follower::open(&config.url, Catalog::default()).await.unwrap();
     follower.join("t").await.unwrap();
     let client = postgres.connect().await.unwrap();
-    client.batch_execute("BEGIN; CREATE PUBLICATION other FOR TABLE t (id)").await.unwrap();
+    let refusal = client.batch_execute("BEGIN; CREATE PUBLICATION other FOR TABLE t (id)").await.unwrap_err();
+    assert!(refusal.as_db_error().unwrap().message().contains("would leave out a column of public.t"));
     postgres
         .execute("BEGIN; LOCK t IN ACCESS SHARE MODE NOWAIT; END")
         .await

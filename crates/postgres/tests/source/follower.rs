@@ -138,6 +138,14 @@ pub fn refusal<T>(outcome: Result<T, IngestError>) -> String {
     }
 }
 
+/// Runs a command on a publication that the triggers must refuse, and returns the SQL that they say to run before it.
+pub async fn remedy_for(postgres: &Postgres, command: &str) -> Result<String> {
+    let error =
+        postgres.connect().await?.batch_execute(command).await.err().context(format!("{command} passed"))?;
+    let hint = error.as_db_error().and_then(|error| error.hint()?.split_once("in the same transaction: "));
+    Ok(hint.with_context(|| format!("{command}: {error:?}"))?.1.into())
+}
+
 /// The monitor gives the second reason, if it sees the new secret before the check has answered.
 pub fn is_end_of_history(reason: &str) -> bool {
     reason.contains("every client must refetch") || reason.contains("setup in the database has changed")

@@ -5,10 +5,12 @@ use sv_model::Catalog;
 use sv_postgres::{Config, install_sql, uninstall};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
-use crate::follower::{Follower, LIMIT, ROLES, Role, refusal, set_up, source_config, start, until};
+use crate::follower::{
+    Follower, LIMIT, ROLES, Role, refusal, remedy_for, set_up, source_config, start, until,
+};
 
 on_each_version!(
-    a_migration_that_is_harmless_without_the_engine_is_harmless_with_it,
+    a_table_gets_the_identity_that_its_other_publications_need,
     an_identity_that_nobody_needs_any_more_is_put_back,
     uninstalling_puts_each_identity_back,
     a_table_that_has_only_left_keeps_its_identity_at_no_cost_for_each_partition,
@@ -33,9 +35,7 @@ async fn until_identities(postgres: &Postgres, identities: &str) -> Result<()> {
     until(postgres, &query).await
 }
 
-async fn a_migration_that_is_harmless_without_the_engine_is_harmless_with_it(
-    options: PostgresOptions,
-) -> Result<()> {
+async fn a_table_gets_the_identity_that_its_other_publications_need(options: PostgresOptions) -> Result<()> {
     let filtered = &*format!("{BY_INDEX}; CREATE PUBLICATION theirs FOR TABLE t WHERE (tenant = 1)");
     let listed = "ALTER PUBLICATION theirs SET TABLE t (id, tenant) WHERE (tenant = 1)";
     let parent = "CREATE TABLE parent (LIKE t INCLUDING ALL) PARTITION BY RANGE (id);
@@ -56,7 +56,10 @@ async fn a_migration_that_is_harmless_without_the_engine_is_harmless_with_it(
     for (_, before, migration) in cases.iter().filter(|(since, ..)| options.version >= *since) {
         postgres.execute(&format!("{TABLE}; {before}")).await?;
         follower.join("t").await?;
-        postgres.execute(&format!("{migration}; UPDATE t SET tenant = 1")).await?;
+        let is_refused = migration.contains("PUBLICATION theirs");
+        let remedy = if is_refused { remedy_for(&postgres, migration).await? } else { String::new() };
+        let (earlier, command) = migration.rsplit_once("; ").unwrap_or(("", migration));
+        postgres.execute(&format!("{earlier}; {remedy} {command}; UPDATE t SET tenant = 1")).await?;
         assert_eq!(follower.news().await?, ["left"], "{migration}");
         postgres.execute("DROP PUBLICATION theirs; DROP TABLE IF EXISTS t, parent").await?;
     }
@@ -154,10 +157,12 @@ async fn a_table_that_has_only_left_keeps_its_identity_at_no_cost_for_each_parti
     Ok(())
 }
 
-/// Publishing a partitioned table does not lock its partitions, so the command itself waits for nothing.
 const PARTED: &str = "CREATE TABLE t (id int PRIMARY KEY, n int, note text) PARTITION BY LIST (id);
     CREATE TABLE part PARTITION OF t DEFAULT; INSERT INTO t SELECT generate_series(1, 50000)";
-const LISTED: &str = "CREATE PUBLICATION theirs FOR TABLE t (id, n) WITH (publish_via_partition_root)";
+/// The list is hidden from its own command's trigger, and the next command's finds it. Neither command locks the partition.
+const LISTED: &str =
+    "BEGIN; CREATE PUBLICATION theirs FOR TABLE t (id, n) WITH (publish_via_partition_root, publish = '');
+    UPDATE pg_publication SET pubupdate = true WHERE pubname = 'theirs'; COMMIT; CREATE PUBLICATION unrelated";
 const UPDATE: &str = "UPDATE t SET n = 1 WHERE id = 1";
 
 async fn updates_work_again_once_the_lock_that_kept_the_trigger_out_has_gone(
@@ -229,9 +234,8 @@ async fn an_index_that_is_not_on_record_is_found_by_the_row_filter_that_needs_it
         postgres.execute(&format!("{TABLE}; {unfit}; {BY_INDEX}; {filtered}")).await?;
         follower.join("t").await?;
         postgres.execute(loss).await?;
-        postgres
-            .execute("ALTER PUBLICATION theirs SET TABLE t (id, tenant, note) WHERE (tenant = 1)")
-            .await?;
+        let listed = "ALTER PUBLICATION theirs SET TABLE t (id, tenant, note) WHERE (tenant = 1)";
+        postgres.execute(&(remedy_for(&postgres, listed).await? + listed)).await?;
         postgres.execute("UPDATE t SET tenant = 1; DROP PUBLICATION theirs; DROP TABLE t").await?;
         assert_eq!(follower.news().await?.last().unwrap(), "left");
     }

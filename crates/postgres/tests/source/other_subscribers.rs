@@ -1,15 +1,17 @@
-//! What another subscriber receives while the triggers take `REPLICA IDENTITY FULL` away from a table.
+//! A column list needs `REPLICA IDENTITY FULL` to be taken away first, which a trigger cannot do without harm.
 
 use anyhow::Result;
+use sv_model::Catalog;
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, start, until};
+use crate::follower::{Follower, Role, remedy_for, set_up, start, until};
 
 on_each_version!(
-    an_update_that_spans_the_migrations_commit_keeps_its_old_key,
-    so_does_one_that_is_decoded_on_a_standby,
-    writers_are_kept_out_for_a_standby_that_may_be_away,
+    a_column_list_is_refused_at_once_and_disturbs_nobody,
+    the_tables_owner_can_run_the_remedy,
+    an_update_that_waits_for_the_remedy_keeps_its_old_key,
     so_do_the_migrations_own_updates,
+    a_publication_that_was_unfit_already_makes_no_other_command_fail,
 );
 
 const SCHEMA: &str = "CREATE TABLE t (id int PRIMARY KEY, body text); INSERT INTO t VALUES (1);
@@ -18,7 +20,6 @@ const SUBSCRIBE: &str = "SELECT pg_create_logical_replication_slot('other', 'pgo
 const COLUMN_LIST: &str = "ALTER PUBLICATION other SET TABLE t (id)";
 /// Opening the TOAST table makes Postgres read the table's definition again, in the middle of the update.
 const MOVE: &str = "UPDATE t SET id = id + 1, body = repeat('x', 10000)";
-const IS_PUT_BACK: &str = "SELECT relreplident = 'd' FROM pg_class WHERE oid = 't'::regclass";
 
 /// For each update that the subscriber has yet to receive, whether it says which row it replaces.
 async fn have_old_keys(postgres: &Postgres) -> Result<Vec<bool>> {
@@ -28,100 +29,60 @@ async fn have_old_keys(postgres: &Postgres) -> Result<Vec<bool>> {
     Ok(postgres.connect().await?.query(updates, &[]).await?.iter().map(|row| row.get(0)).collect())
 }
 
-/// A row lock keeps the update waiting until the migration has committed.
-async fn update_across_commit(postgres: &Postgres, before_update: &str, after_update: &str) -> Result<()> {
-    let (locker, migration) = (postgres.connect().await?, postgres.connect().await?);
-    locker.batch_execute("BEGIN; SELECT FROM t FOR UPDATE").await?;
-    migration.batch_execute(&format!("BEGIN; {before_update}")).await?;
+/// No slot shows that anybody subscribes, as when a subscriber's standby is away.
+async fn a_column_list_is_refused_at_once_and_disturbs_nobody(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    let writer = postgres.connect().await?;
+    writer.batch_execute("BEGIN; INSERT INTO t VALUES (7)").await?;
+    let quiet = "ALTER PUBLICATION other SET (publish = 'insert')";
+    for command in [
+        COLUMN_LIST,
+        "DROP PUBLICATION other; CREATE PUBLICATION first FOR TABLE t (id)",
+        "ALTER PUBLICATION other DROP TABLE t; ALTER PUBLICATION other ADD TABLE t (id, body)",
+        &format!("{quiet}; {COLUMN_LIST}; ALTER PUBLICATION other SET (publish = 'delete')"),
+        &format!("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; {COLUMN_LIST}"),
+        &format!("SET session_replication_role = replica; DO 'BEGIN {COLUMN_LIST}; END'"),
+    ] {
+        assert_eq!(remedy_for(&postgres, command).await?, "ALTER TABLE public.t REPLICA IDENTITY DEFAULT;");
+    }
+    postgres.execute("UPDATE t SET body = 'x'").await?;
+    assert_eq!(follower.news().await?, ["1|~ > 1|x"]);
+    // A publication of inserts needs no identity.
+    postgres.execute(&format!("{quiet}; {COLUMN_LIST}; UPDATE t SET body = 'y'")).await?;
+    assert_eq!(follower.news().await?, ["1|x > 1|y"]);
+    Ok(())
+}
+
+/// It owns neither the engine's publication nor its schema.
+async fn the_tables_owner_can_run_the_remedy(options: PostgresOptions) -> Result<()> {
+    for role in [Role::Superuser, Role::Admitted] {
+        let postgres = Postgres::start_with(options.clone()).await?;
+        let mut follower =
+            Follower::open(&set_up(&postgres, role, SCHEMA).await?, Catalog::default()).await?;
+        follower.join("t").await?;
+        let remedy = remedy_for(&postgres, &format!("SET ROLE app; {COLUMN_LIST}")).await?;
+        postgres.execute(&format!("SET ROLE app; {remedy} {COLUMN_LIST}; {MOVE}")).await?;
+        assert_eq!(follower.news().await?, ["left"]);
+        postgres.execute(&format!("{MOVE}; DROP PUBLICATION other")).await?;
+        follower.join("t").await?;
+    }
+    Ok(())
+}
+
+async fn an_update_that_waits_for_the_remedy_keeps_its_old_key(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    postgres.execute(SUBSCRIBE).await?;
+    let (remedy, migration) = (remedy_for(&postgres, COLUMN_LIST).await?, postgres.connect().await?);
+    migration.batch_execute(&format!("BEGIN; {remedy} {COLUMN_LIST}")).await?;
     let commit = async {
-        until(postgres, "SELECT bool_or(wait_event_type = 'Lock') IS TRUE FROM pg_stat_activity WHERE query ^@ 'UPDATE t'")
+        until(&postgres, "SELECT bool_or(wait_event_type = 'Lock') IS TRUE FROM pg_stat_activity WHERE query ^@ 'UPDATE t'")
             .await?;
-        migration.batch_execute(&format!("{after_update}; COMMIT")).await?;
-        Ok(locker.batch_execute("COMMIT").await?)
+        Ok(migration.batch_execute("COMMIT").await?)
     };
     tokio::try_join!(postgres.execute(MOVE), commit)?;
-    until(postgres, IS_PUT_BACK).await
-}
-
-async fn an_update_that_spans_the_migrations_commit_keeps_its_old_key(
-    options: PostgresOptions,
-) -> Result<()> {
-    for (before_update, after_update) in [(COLUMN_LIST, ""), ("", COLUMN_LIST)] {
-        let (postgres, mut follower) = start(options.clone(), SCHEMA).await?;
-        follower.join("t").await?;
-        postgres.execute(SUBSCRIBE).await?;
-        update_across_commit(&postgres, before_update, after_update).await?;
-        assert_eq!(have_old_keys(&postgres).await?, [true], "{before_update}");
-    }
-    Ok(())
-}
-
-async fn so_does_one_that_is_decoded_on_a_standby(options: PostgresOptions) -> Result<()> {
-    if options.version < 16 {
-        return Ok(());
-    }
-    let (postgres, standby, _follower) = with_a_subscribed_standby(options, SCHEMA).await?;
-    update_across_commit(&postgres, COLUMN_LIST, "").await?;
-    until(&standby, "SELECT id = 2 FROM t").await?;
-    assert_eq!(have_old_keys(&standby).await?, [true]);
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the update has lost its old key")]
-async fn known_issue_so_does_one_at_the_first_publication_while_the_standby_is_away() {
-    let schema = format!("{SCHEMA}; DROP PUBLICATION other");
-    let (postgres, mut standby, _follower) =
-        with_a_subscribed_standby(PostgresOptions::default(), &schema).await.unwrap();
-    standby.stop().await;
-    let is_away =
-        "SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE backend_type = 'walsender' AND datid IS NULL)";
-    until(&postgres, is_away).await.unwrap();
-    update_across_commit(&postgres, "CREATE PUBLICATION other FOR TABLE t (id)", "").await.unwrap();
-    standby.restart().await.unwrap();
-    until(&standby, "SELECT id = 2 FROM t").await.unwrap();
-    assert_ne!(have_old_keys(&standby).await.unwrap(), [false], "the update has lost its old key");
-}
-
-async fn with_a_subscribed_standby(
-    options: PostgresOptions,
-    schema: &str,
-) -> Result<(Postgres, Postgres, Follower)> {
-    let mut postgres = Postgres::start_with(options.set("hot_standby_feedback", "on")).await?;
-    postgres.execute(schema).await?;
-    let standby = postgres.replica().await?;
-    let mut follower = Follower::open(&postgres.url(), Default::default()).await?;
-    follower.join("t").await?;
-    // A standby can make a slot only once its primary has logged a snapshot.
-    let keep_logging = "SELECT pg_log_standby_snapshot() IS NULL";
-    tokio::select! {
-        subscribed = standby.execute(SUBSCRIBE) => subscribed?,
-        failed = until(&postgres, keep_logging) => failed?,
-    }
-    Ok((postgres, standby, follower))
-}
-
-/// A standby that has no physical slot does not show on its primary while it restarts, or while it reads an archive.
-async fn writers_are_kept_out_for_a_standby_that_may_be_away(options: PostgresOptions) -> Result<()> {
-    if options.version < 16 {
-        return Ok(());
-    }
-    let (drop, create) = ("DROP PUBLICATION other", "CREATE PUBLICATION other FOR TABLE t (id)");
-    for (options, before, command) in [
-        (options.clone(), "", COLUMN_LIST),
-        (options.clone(), "", &format!("{drop}; {create}")),
-        (options.clone(), "", &format!("ALTER PUBLICATION other SET (publish = 'update'); {COLUMN_LIST}")),
-        (options.clone().set("wal_keep_size", "16MB"), drop, create),
-        (options.set("archive_mode", "on"), drop, create),
-    ] {
-        let (postgres, mut follower) = start(options, &format!("{SCHEMA}; {before}")).await?;
-        follower.join("t").await?;
-        let migration = postgres.connect().await?;
-        migration.batch_execute(&format!("BEGIN; {command}")).await?;
-        let lock = "SELECT FROM pg_locks
-            WHERE pid = pg_backend_pid() AND relation = 't'::regclass AND mode = 'ShareRowExclusiveLock'";
-        assert_eq!(migration.query(lock, &[]).await?.len(), 1, "{command}");
-    }
+    assert_eq!(have_old_keys(&postgres).await?, [true]);
     Ok(())
 }
 
@@ -132,13 +93,10 @@ async fn so_do_the_migrations_own_updates(options: PostgresOptions) -> Result<()
     for level in ["READ COMMITTED", "SERIALIZABLE"] {
         for end in [&["COMMIT"][..], &["PREPARE TRANSACTION 'p'", "COMMIT PREPARED 'p'"]] {
             follower.join("t").await?;
-            let undone = format!("SAVEPOINT s; {COLUMN_LIST}; {MOVE}; ROLLBACK TO s");
-            let steps =
-                format!("BEGIN ISOLATION LEVEL {level}; {MOVE}; {undone}; {MOVE}; {COLUMN_LIST}; {MOVE}");
+            let listed = remedy_for(&postgres, COLUMN_LIST).await? + COLUMN_LIST;
+            let undone = format!("SAVEPOINT s; {listed}; {MOVE}; ROLLBACK TO s");
+            let steps = format!("BEGIN ISOLATION LEVEL {level}; {MOVE}; {undone}; {MOVE}; {listed}; {MOVE}");
             migration.batch_execute(&steps).await?;
-            // Readers go on, and a vacuum, which writes the table's catalog row in place, stays away.
-            postgres.execute("SET lock_timeout = '10s'; TABLE t").await?;
-            postgres.execute("VACUUM (ANALYZE, SKIP_LOCKED) t, pg_class, pg_index").await?;
             for step in end {
                 migration.batch_execute(step).await?;
             }
@@ -151,29 +109,17 @@ async fn so_do_the_migrations_own_updates(options: PostgresOptions) -> Result<()
     Ok(())
 }
 
-/// That is what keeps their old keys, and it can close a cycle with a writer.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the trigger kept a lock")]
-async fn known_issue_beside_another_subscriber_a_column_list_holds_up_writers() {
-    let (postgres, mut follower) = start(PostgresOptions::default(), SCHEMA).await.unwrap();
-    follower.join("t").await.unwrap();
-    postgres.execute(SUBSCRIBE).await.unwrap();
-    let migration = postgres.connect().await.unwrap();
-    migration.batch_execute(&format!("BEGIN; {COLUMN_LIST}")).await.unwrap();
-    postgres
-        .execute("BEGIN; LOCK t IN ROW EXCLUSIVE MODE NOWAIT; END")
-        .await
-        .expect("the trigger kept a lock");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "an update failed beside an open writer")]
-async fn known_issue_a_column_list_makes_updates_fail_while_a_writer_is_open() {
-    let (postgres, mut follower) = start(PostgresOptions::default(), SCHEMA).await.unwrap();
-    follower.join("t").await.unwrap();
-    postgres.execute(SUBSCRIBE).await.unwrap();
-    let writer = postgres.connect().await.unwrap();
-    writer.batch_execute("BEGIN; INSERT INTO t VALUES (2)").await.unwrap();
-    postgres.execute(COLUMN_LIST).await.unwrap();
-    postgres.execute("UPDATE t SET body = 'x'").await.expect("an update failed beside an open writer");
+async fn a_publication_that_was_unfit_already_makes_no_other_command_fail(
+    options: PostgresOptions,
+) -> Result<()> {
+    let (postgres, mut follower) = start(options, SCHEMA).await?;
+    follower.join("t").await?;
+    follower.stop(&postgres).await?;
+    let unseen = format!(
+        "ALTER EVENT TRIGGER sharedview_altered DISABLE; ALTER EVENT TRIGGER sharedview_dropped DISABLE; {COLUMN_LIST};
+        ALTER EVENT TRIGGER sharedview_altered ENABLE ALWAYS; ALTER EVENT TRIGGER sharedview_dropped ENABLE ALWAYS"
+    );
+    postgres.execute(&unseen).await?;
+    assert!(postgres.execute(MOVE).await.is_err());
+    postgres.execute(&format!("CREATE PUBLICATION third; {MOVE}")).await
 }

@@ -6,7 +6,7 @@ use sv_model::Catalog;
 use sv_postgres::{Config, doctor};
 use sv_testbed::{Postgres, PostgresOptions};
 
-use crate::follower::{Follower, name, refusal, start, url_as};
+use crate::follower::{Follower, name, refusal, remedy_for, start, url_as};
 
 on_each_version!(
     a_table_is_refused_if_its_whole_rows_would_break_another_publication,
@@ -78,7 +78,10 @@ async fn a_table_leaves_when_a_later_command_would_break_its_writes(options: Pos
     for (table, conflict) in conflicts(version) {
         follower.join("t").await?;
         follower.join("p").await?;
-        postgres.execute(&format!("{conflict}; {WRITES}")).await?;
+        // An `ALTER TABLE` holds the lock under which the trigger can change the identity.
+        let is_refused = !conflict.ends_with("STORED");
+        let remedy = if is_refused { remedy_for(&postgres, &conflict).await? } else { String::new() };
+        postgres.execute(&format!("{remedy} {conflict}; {WRITES}")).await?;
         follower.news().await?;
         let remaining: Vec<_> = follower.catalog.tables.values().map(|table| &*table.name.name).collect();
         assert_eq!(remaining, [if table == "t" { "p" } else { "t" }], "{conflict}");
