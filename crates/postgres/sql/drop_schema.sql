@@ -14,6 +14,9 @@ BEGIN
     INTO functions, relations FROM (SELECT classid, objid FROM (
 @contents@) contents EXCEPT (
 @others_objects@)) ours;
+  IF EXISTS (SELECT FROM pg_class WHERE relnamespace = to_regnamespace('@name@') AND relname = 'pg_upgrade_guard' AND relkind = 'm') THEN
+    DROP MATERIALIZED VIEW @name@.pg_upgrade_guard;
+  END IF;
   -- Dropping our triggers locks the application's tables, so every wait that may be long comes before that.
   FOR locked IN SELECT oid FROM pg_class WHERE oid = ANY (relations) AND relkind = 'r' ORDER BY oid LOOP
     EXECUTE format('LOCK %s', locked);

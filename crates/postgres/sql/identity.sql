@@ -235,6 +235,11 @@ EXCEPTION WHEN OTHERS THEN
   NULL;
 END $$;
 
+CREATE OR REPLACE FUNCTION @name@.is_being_restored() RETURNS bool LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM pg_stat_get_activity(NULL) JOIN pg_database db ON db.oid = datid WHERE datname = current_database()
+    AND application_name = 'pg_restore' AND pg_has_role(usesysid, datdba, 'MEMBER'))
+$$;
+
 -- Puts back the identities that nobody needs any more, a few at a time, since the application queues behind each lock until the
 -- commit. A table that a migration has only made leave keeps ours. Returns false if the monitor should call again.
 CREATE OR REPLACE FUNCTION @name@.put_back_identities() RETURNS bool LANGUAGE plpgsql SET lock_timeout = '10ms' AS $$
@@ -249,10 +254,7 @@ DECLARE
 BEGIN
   IF unused = '{}' THEN RETURN true; END IF;
   -- `pg_restore --clean` empties our publication, and then fails on any trigger that has gone before it drops it.
-  IF EXISTS (SELECT FROM pg_stat_get_activity(NULL) JOIN pg_database db ON db.oid = datid WHERE datname = current_database()
-      AND application_name = 'pg_restore' AND pg_has_role(usesysid, datdba, 'MEMBER')) THEN
-    RETURN false;
-  END IF;
+  IF @name@.is_being_restored() THEN RETURN false; END IF;
   -- What is dear is asked once for each table, and not for each partition.
   unused := ARRAY(SELECT unnest(relations) FROM (SELECT coalesce(pg_partition_root(relation)::oid, relation), array_agg(relation)
       FROM unnest(unused) relation GROUP BY 1 OFFSET 0) tables(root, relations)

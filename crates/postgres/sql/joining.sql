@@ -121,6 +121,7 @@ BEGIN
   END IF;
   -- Joins of one table take turns. Any role can take an advisory lock, so the key is one that it cannot guess.
   PERFORM pg_advisory_xact_lock(hashtextextended(secret, joining::int8)) FROM @name@.settings;
+  PERFORM @name@.guard_against_pg_upgrade(ARRAY[joining]);
   members := @name@.members(joining);
   is_changing := EXISTS (SELECT FROM @name@.rows_of(ARRAY(SELECT dependency FROM @name@.dependency_versions(joining)))
     WHERE @name@.is_being_replaced(ended));

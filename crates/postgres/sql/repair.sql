@@ -102,7 +102,7 @@ BEGIN
   EXCEPTION WHEN SQLSTATE 'SV002' THEN
     NULL;
   END;
-  PERFORM @name@.repair();
+  PERFORM @name@.repair(), @name@.guard_against_pg_upgrade(NULL);
   -- inventory.sql reads this. It is not in a table, since rows can be restored apart from the functions.
   EXECUTE format('COMMENT ON SCHEMA @name@ IS %L', 'Installed by sharedview: version @version@, checksum ' || (SELECT whole FROM (
 @checksum@) sums));

@@ -315,6 +315,7 @@ BEGIN
       END IF;
       PERFORM @name@.keep_all_writable(CASE WHEN publication THEN NULL ELSE coalesce(relations, '{}') END);
       PERFORM @name@.announce_affected_tables(coalesce(relations, '{}'), coalesce(types, '{}'), coalesce(schemas, '{}'), publication);
+      IF TG_TAG = 'ALTER TABLE' AND relations IS NOT NULL THEN PERFORM @name@.guard_against_pg_upgrade(relations); END IF;
     END IF;
     released := @name@.released_objects();
     replaced := @name@.rows_before_command(released);

@@ -28,6 +28,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/unannounced.sql"),
     include_str!("../sql/unstreamed.sql"),
     include_str!("../sql/identity.sql"),
+    include_str!("../sql/major_upgrades.sql"),
     include_str!("../sql/serializable.sql"),
     include_str!("../sql/triggers.sql"),
     include_str!("../sql/inference.sql"),

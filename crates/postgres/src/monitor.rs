@@ -218,8 +218,8 @@ impl Monitor<'_> {
         if self.session.is_preparing() {
             return Ok(false);
         }
-        let sql =
-            "SELECT to_json(@name@.put_back_identities_as_installer() AND @name@.put_back_identities())";
+        let sql = "SELECT to_json(@name@.guard_against_pg_upgrade(NULL) \
+            AND @name@.put_back_identities_as_installer() AND @name@.put_back_identities())";
         answered(self.connection.json(&self.session.target.sql(sql), &[])).await
     }
 

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use sv_model::Catalog;
 use sv_ports::{IngestError, Outage, Source};
-use sv_postgres::{Config, PostgresSource, install_sql, uninstall};
+use sv_postgres::{Config, PostgresSource, doctor, install_sql, uninstall};
 use sv_testbed::{Postgres, PostgresOptions, eventually};
 
 use crate::follower::{
@@ -20,6 +20,8 @@ const TABLES: &str = "CREATE TABLE plain (id int PRIMARY KEY, n int NOT NULL); I
     CREATE TABLE shared (LIKE orders INCLUDING ALL); INSERT INTO orders VALUES (1, 0); INSERT INTO shared VALUES (1, 0);
     CREATE PUBLICATION theirs FOR TABLE shared";
 
+const UPDATES: &str = "BEGIN; UPDATE orders SET n = 1; UPDATE shared SET n = 1; ROLLBACK";
+
 /// Syncs the tables and stops, as `docs/postgres.md` says to before an upgrade. Returns the engine's URL and identity.
 async fn sync_and_stop(postgres: &Postgres, role: Role) -> Result<(String, String)> {
     let url = set_up(postgres, role, TABLES).await?;
@@ -35,7 +37,6 @@ async fn sync_and_stop(postgres: &Postgres, role: Role) -> Result<(String, Strin
 
 async fn assert_all_is_well(postgres: &Postgres, url: &str, earlier: &str) -> Result<()> {
     postgres.execute("ALTER TABLE unused ADD n int").await?;
-    // Connecting mends the application's updates, before any table is asked for.
     let follower = Follower::open(url, Catalog::default()).await?;
     assert_ne!(follower.opened.identity, earlier);
     postgres.execute("UPDATE orders SET n = 1").await?;
@@ -67,7 +68,55 @@ async fn a_database_is_followed_after_pg_upgrade() -> Result<()> {
     for role in ROLES {
         let old = Postgres::start_upgradable().await?;
         let (url, identity) = sync_and_stop(&old, role).await?;
-        assert_all_is_well(&old.upgrade().await?, &url, &identity).await?;
+        let owner = if role == Role::Owner { "app" } else { "postgres" };
+        old.execute(&format!("SET ROLE {owner}; SELECT sharedview.prepare_for_pg_upgrade()")).await?;
+        let new = old.upgrade().await?;
+        new.execute(UPDATES).await?;
+        assert_all_is_well(&new, &url, &identity).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pg_upgrade_refuses_while_it_would_make_updates_fail() -> Result<()> {
+    let old = Postgres::start_upgradable().await?;
+    sync_and_stop(&old, Role::Owner).await?;
+    let refusal = old.upgrade().await.err().expect("the database was upgraded");
+    assert!(format!("{refusal:?}").contains("reg* data types"), "{refusal:?}");
+    Ok(())
+}
+
+const IS_GUARDED: &str = "SELECT to_regclass('sharedview.pg_upgrade_guard') IS NOT NULL";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_guard_against_pg_upgrade_comes_and_goes_with_the_need_for_it() -> Result<()> {
+    let (add, remove) =
+        ("ALTER TABLE plain ADD g int GENERATED ALWAYS AS (n) STORED", "ALTER TABLE plain DROP g");
+    for role in ROLES {
+        let postgres = Postgres::start_with(PostgresOptions { version: 15, ..Default::default() }).await?;
+        let url = set_up(&postgres, role, TABLES).await?;
+        let client = postgres.connect().await?;
+        let is_guarded = async || anyhow::Ok(client.query_one(IS_GUARDED, &[]).await?.get::<_, bool>(0));
+        let mut follower = Follower::open(&url, Catalog::default()).await?;
+        follower.join("plain").await?;
+        assert!(!is_guarded().await?);
+        postgres.execute(add).await?;
+        assert!(role == Role::Owner || is_guarded().await?);
+        follower.news().await?;
+        until(&postgres, IS_GUARDED).await?;
+        postgres.execute(remove).await?;
+        follower.news().await?;
+        until(&postgres, &format!("SELECT NOT ({IS_GUARDED})")).await?;
+        follower.join("orders").await?;
+        assert!(is_guarded().await?);
+
+        // It is neither damage nor a stranger's object.
+        let findings = doctor(&source_config(&url)).await?;
+        assert!(!findings.iter().any(|it| it.problem.contains("schema sharedview")), "{findings:?}");
+        let identity = follower.stop(&postgres).await?;
+        assert_eq!(Follower::open(&url, Catalog::default()).await?.stop(&postgres).await?, identity);
+        uninstall(&Config::new(postgres.url())).await?;
+        until(&postgres, "SELECT to_regnamespace('sharedview') IS NULL").await?;
     }
     Ok(())
 }
@@ -101,6 +150,7 @@ async fn a_dump_is_followed_on_the_newest_version(options: PostgresOptions) -> R
             new.port()
         );
         assert_eq!(old.shell(&restore).await?, [""; 0]);
+        new.execute(UPDATES).await?;
         let url = url.replace(&format!(":{}/", old.port()), &format!(":{}/", new.port()));
         assert_all_is_well(&new, &url, &identity).await?;
     }

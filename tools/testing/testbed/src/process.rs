@@ -125,8 +125,10 @@ impl Scratch {
 /// Runs a command to its end and returns what it printed.
 pub(crate) fn run(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("running {:?}", command.get_program()))?;
-    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    // `pg_upgrade` gives its reasons on the standard output.
+    ensure!(output.status.success(), "{command:?} failed: {stderr}{stdout}");
+    Ok(stdout.into_owned())
 }
 
 /// The last lines of a log, for an error message.
