@@ -144,6 +144,9 @@ pub async fn check(session: &SessionState, writer: &[Xid], position: Position) -
     };
     session.has_catalog_changed.store(true, Ordering::SeqCst);
     session.lock_budget.note_catalog_check();
+    if session.acquired.installation.watchers.is_none() && outcome.routine_seconds == 0.0 {
+        session.table_changed.notify_one();
+    }
     match outcome.secret == session.acquired.installation.secret {
         true => Ok(outcome),
         false => Err(Error::UnannouncedMigration),

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use sv_model::{Catalog, Position, Table, TableId};
 use sv_ports::Priority;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::catalog_check::Detection;
 use crate::client::{Connection, answered, array};
@@ -150,7 +150,21 @@ impl Monitor<'_> {
                 }
                 Err(error) => return Err(error),
             }
-            sleep(INTERVAL).await;
+            self.pause().await;
+        }
+    }
+
+    /// Waits for the next round. Without event triggers, a migration can make a table's updates fail until the engine has
+    /// given that table up, so that step does not wait.
+    async fn pause(&mut self) {
+        let end = Instant::now() + INTERVAL;
+        while timeout_at(end, self.session.table_changed.notified()).await.is_ok() && Instant::now() < end {
+            let began = Instant::now();
+            // The round deals with any failure.
+            if self.keep_tables_writable().await.is_err() {
+                return sleep_until(end).await;
+            }
+            sleep_until(end.min(began + 4 * began.elapsed())).await;
         }
     }
 

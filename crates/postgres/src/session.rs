@@ -18,7 +18,7 @@ use sv_ports::{
     CatalogEvent, Fill, IngestError, KeysToRead, Outage, Priority, ReplicatedTime, RestartRecord, SavedLog,
     SourceHealth, SourceSession, SourceSnapshot,
 };
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -97,6 +97,8 @@ pub struct SessionState {
     pub records_limit: AtomicBool,
     /// Set by each check of the catalog, and cleared by the monitor.
     pub has_catalog_changed: AtomicBool,
+    /// Without event triggers, it tells the monitor of each check that finds a followed table changed.
+    pub table_changed: Notify,
     pub recent_heads: Mutex<RecentHeads>,
     /// Set when another connection finds that the walsender no longer has the slot.
     pub has_lost_slot: AtomicBool,
@@ -127,6 +129,7 @@ impl SessionState {
             unanswered: AtomicU32::new(0),
             records_limit: AtomicBool::new(false),
             has_catalog_changed: AtomicBool::new(false),
+            table_changed: Notify::new(),
             recent_heads: Mutex::default(),
             has_lost_slot: AtomicBool::new(false),
             locked: Mutex::default(),
