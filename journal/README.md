@@ -33,6 +33,7 @@ These describe whole parts at more length than the manual has room for, as they 
 ## Ingest and the log
 
 - [The engine waits for one lock at a time](lock-order.md): six places where it could get a migration cancelled, and the harms that cannot be closed.
+- [Room in Postgres's table of locks](lock-room.md): reads share half of it, and a table with thousands of partitions is read in ranges of its key.
 - [The waits before the log](waits.md): the poll of the catalog cost more than the batch interval, and what removing each costs in CPU.
 - [Batching in proportion to load](pacing.md): a lone commit waits for nothing, and only the source gathers commits.
 - [Transactions in progress](streaming.md): their blocks wait in a file, and the commit log says which savepoints were rolled back, because the stream does not always.

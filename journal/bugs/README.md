@@ -10,6 +10,10 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [A nested organization claim was silently ignored](nested-organization-claim-is-silently-ignored.md): `reread/nested-organization-claim-is-silently-ignored`
 - [A failed erasure at sign-out was reported as done](failed-erasure-at-sign-out-is-reported-as-done.md): `reread/failed-erasure-at-sign-out-is-reported-as-done`
 - [A former user's saved rows were shown behind a gateway](former-users-saved-rows-are-shown-behind-a-gateway.md)
+- [Reads of many partitions made the application's writes fail](reads-of-many-partitions-make-the-applications-writes-fail.md): `field/reads-of-many-partitions-make-the-applications-writes-fail`
+- [A subscriber of a standby stopped at the upgrade](subscriber-of-a-standby-stops-at-the-upgrade.md): `reread/subscriber-of-a-standby-stops-at-the-upgrade`
+- [A column list could deadlock, or make a table's updates fail](column-list-deadlocks-or-fails-updates.md)
+- What was left of [a hand edit of the catalog](undone-catalog-edit-leaves-wrong-rows.md), of [`pg_upgrade` to 18](updates-fail-after-pg-upgrade-to-18.md#the-guard) and of [a copied subscriber](copied-subscriber-stops.md)
 
 # The bugs of `e2cbe868`
 
@@ -432,7 +436,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [`operator/dump-without-the-engines-schema-does-not-restore`](../../tests/known-issues/operator/dump-without-the-engines-schema-does-not-restore.mjs) ([notes](dump-without-the-engines-schema-does-not-restore.md))
 - [`clients/await-txid-confirms-everything-after-a-wraparound`](../../tests/known-issues/clients/await-txid-confirms-everything-after-a-wraparound.mjs) ([notes](await-txid-confirms-everything-after-a-wraparound.md)). A build that passes it breaks plain use.
 - [`clients/await-txid-confirms-unwritten-rows-after-a-restore`](../../tests/known-issues/clients/await-txid-confirms-unwritten-rows-after-a-restore.mjs) ([notes](await-txid-confirms-unwritten-rows-after-a-restore.md)). A build that passes it breaks plain use.
-- [`operator/updates-fail-after-pg-upgrade-to-18`](../../tests/known-issues/operator/updates-fail-after-pg-upgrade-to-18.mjs) ([notes](updates-fail-after-pg-upgrade-to-18.md)). It was tried by hand, and not in the engine.
+- `operator/updates-fail-after-pg-upgrade-to-18` ([notes](updates-fail-after-pg-upgrade-to-18.md)). It was tried by hand, and not in the engine.
 - [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs) ([notes](generated-column-makes-the-applications-updates-fail.md)). It was tried by hand, and not in the engine.
 - [`searches/count-with-a-search-is-blank-under-repeated-moves`](../../tests/known-issues/searches/count-with-a-search-is-blank-under-repeated-moves.mjs). A fix made it worse.
 - The order of groups in a missing collation, a stale `user`, a proxy without tickets, K30 to K32, and the rest of K25: fixes were built, and did more harm than the bugs.

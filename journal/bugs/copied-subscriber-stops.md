@@ -18,8 +18,8 @@ All three columns are text. The upgrade rewrites those small tables, and no clie
 
 A build of schema 35 works on the new schema. A leader of schema 36, which was never released, cannot read the kept shapes, so a change of them waits for its successor.
 
-Nothing at the publisher can mend a full copy that was made before the upgrade. On such a subscriber, if no engine runs there, run `TRUNCATE sharedview.judged, sharedview.inferred, sharedview.facts`. The stop has an expected failure in [`subscribers.rs`](../../crates/postgres/tests/source/subscribers.rs), which gives the copy the earlier types.
+Nothing at the publisher can mend a full copy that was made before the upgrade. But the upgrade from schema 35 [waits until the operator has run some SQL on each subscriber](upgrade-stops-a-subscriber.md), and since schema 39 that SQL also changes the three types. `4bf6f264` left that out, and gave a `TRUNCATE` as an upgrade step.
 
 ## Tests
 
-`a_subscriber_that_began_from_a_full_dump_goes_on`, which also compares the rows of every table that has no key, and `columns_with_no_equality_become_text_and_the_history_goes_on`, in [`subscribers.rs`](../../crates/postgres/tests/source/subscribers.rs).
+`a_subscriber_that_began_from_a_full_dump_goes_on`, which also compares the rows of every table that has no key, `so_does_one_from_an_earlier_releases_dump`, and `columns_with_no_equality_become_text_and_the_history_goes_on`, in [`subscribers.rs`](../../crates/postgres/tests/source/subscribers.rs).

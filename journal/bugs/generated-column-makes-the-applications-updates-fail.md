@@ -19,3 +19,18 @@ We built each of these by hand on Postgres 18, as the table's owner, and ran an 
 | An empty partial index, whose predicate calls a function that is falsely marked `IMMUTABLE` and drops the table from the publication | **The migration commits,** since the planner evaluates the predicate before the identity is tested. |
 
 The last does more harm than the bug. Every synced table would get an index that names the engine's schema, and `pg_dump --table` then no longer restored without errors. Any `SELECT` would run DDL while it is planned: one in a read-only transaction failed. And building the index reads the whole table.
+
+## Why nothing can close it
+
+The same holds for a newly attached partition that has no replica identity, and for another publication's column list.
+
+1. The engine needs the table in its publication, with whole old rows. Without either, its answers would be wrong.
+2. In that state Postgres itself rejects the first `UPDATE` after the migration, before it fires any trigger of the table.
+3. So something must change that state between the two statements, which may be in one transaction. No other session can, since the migration holds the table's lock, and the engine may be down.
+4. Inside that transaction, Postgres runs our code only through an event trigger, which the tables' owner may not create, or through the planner, which is the last attempt above.
+
+What remains is to refuse databases without event triggers. We chose to keep supporting them.
+
+## The window after the commit
+
+The monitor used to give the table up at its next round, up to a second after the check had found the migration. The check now wakes it for that one step. The migration's own transaction, and the time while the engine is down, stay open.

@@ -32,3 +32,7 @@ Always keeping writers out would close that. But an open writer then keeps the t
 The stronger lock has a second cost, which `maintenance/column-list-beside-an-archive-fails-updates` shows. If a writer of the table stays open, the trigger gives up, the column list commits, and **every update of the table fails until that writer has ended** and the monitor has put the identity back. At `e2cbe868` that took a visible subscriber. Now `archive_mode` is enough.
 
 **It is still open.** Falling back on the weak lock would bring back the silent loss, which is worse. Making the migration wait or fail breaks the promise that the triggers make no command fail, and the tests in which an update spans the commit. We judged both by reading, and built neither.
+
+## Closed after `4bf6f264`
+
+The trigger now [refuses the command](column-list-deadlocks-or-fails-updates.md), so both the weak lock and the failing updates are gone, and so are the two tests above.

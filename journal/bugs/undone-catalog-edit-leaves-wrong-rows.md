@@ -30,9 +30,19 @@ A load with the index off, and then `REINDEX CONCURRENTLY`, still went unnoticed
 
 The cost is that a harmless rebuild during an outage makes that table's clients refetch, or every client with `--poll-catalog` or after a promotion. One under a running leader is still free.
 
+## An index that is replaced while the check is late
+
+At `4bf6f264` the same went unnoticed if the leader stayed connected, but the load and the whole rebuild fell between two of its checks. A check now doubts a replaced index if it had to wait for the engine's tables, or if what it is about to judge may have committed over 3 s ago.
+
+The stream gives no time for a transaction that changes no synced row. So the monitor's reading of the WAL's end, once a second, bounds it: whatever is after that position committed after that reading. The session's last check is a bound too, which matters when thousands of partitions slow the monitor. A limit of 1 s was the plan, but the readings alone can be older than that.
+
+We considered a rule with no clock: doubt the index if an unchecked write to the catalog comes before the rebuild's first transaction. By reading, `REINDEX SCHEMA CONCURRENTLY` would then make most small tables refetch, so it was not built.
+
+The cost is that a harmless concurrent rebuild of a key makes its table's clients refetch if the leader is 3 s behind at that moment, as the rebuild of a large index can make it.
+
 ## What is left
 
-- The same goes unnoticed if the leader stays connected, but is so far behind that the load and the whole rebuild fall between two of its checks. To doubt every replaced index would make each `REINDEX CONCURRENTLY` a refetch. An expected failure in `undone_edits.rs` shows it.
+- A superuser who edits `pg_index`, commits a duplicate and its removal, and finishes a concurrent rebuild, all within 3 s and before the check has run. The catalog is then exactly as after the rebuild alone, so only a refetch at every `REINDEX CONCURRENTLY` could close it. `SECURITY.md` trusts superusers not to forge the catalog.
 - An output function that has privileges of its own is exempt, since a repeated `GRANT` writes its row too. So is one whose owner has changed, until the table's next migration.
 
 ## Tests
