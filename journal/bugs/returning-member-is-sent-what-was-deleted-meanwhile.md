@@ -22,9 +22,9 @@ A token whose `iat` is over 5 s later leaves a *lapse*. The engine cannot tell a
 | Send the net difference | Built later, [for first syncs](slow-first-sync-lapses-for-ever.md). |
 | Refetch only if something would leak | Built. |
 
-### Tickets
+### Proxies and tickets
 
-A proxy's request with `ticket_for` counts as a token that lasts for `--ticket-lifetime`, and so does its ticket on a channel. So do that stream's later requests that name no user. Their live responses end within that time, so that a stream which goes on has no lapse. Such a stream's handle changes with each request, and its client refetches after an absence in which a row changed twice.
+A request with the secret counts as a token that lasts for `--ticket-lifetime`, or 5 minutes without that flag, and so does a ticket on a channel. Its live response ends within that time, so that a stream which goes on has no lapse. A channel that has the secret prolongs its handles while it is open. A handle is prolonged only once a tenth of the time has passed, so it changes twice a minute and not with each request. A public shape has no signed handle, and so no lapse.
 
 ## What failed on the way
 
@@ -36,18 +36,19 @@ Such handles are 28 characters longer, and change with each token. Those of `e2c
 
 ## What is left
 
-- A proxy's refusals never reach the engine, and without tickets nothing says how long its consent lasts. Treating every absence as a lapse would take exact resumes from all of Electric's users. A proxy closes the leak by asking for tickets, or by making the membership's id a part of the query. A refusal that is shorter than a ticket's lifetime is not noticed.
+- A refusal that is shorter than the lifetime is not noticed, just as a token works until it expires.
+- A proxy's handle from `4bf6f264` has no term, and gets one at its next request. Refusing it would have made every client of every proxy refetch at the upgrade. A user who keeps such a handle on purpose can still use it, until `--secret` changes.
 - The rule compares the issuer's clock with Postgres's, with 5 s to spare. A token with no `iat` counts as just issued, and a backdated one is believed.
 
-### An attempt for proxies without tickets
+### The first attempt for proxies without tickets
 
-We built a version in which every request of a proxy counts as a ticket of 5 s. It closed the leak. But a client that the proxy had never refused got a 409 after 12 s away, because one row had been updated twice. It resumes exactly today.
+We built a version in which every request of a proxy counts as a ticket of 5 s. It closed the leak. But a client that the proxy had never refused got a 409 after 12 s away, because one row had been updated twice.
 
-No rule can do better. The engine gets the same requests, at the same times, from a client that was asleep and from one that the proxy refused. The first is owed each change that it missed, and the second must not get them. Only the proxy knows which it is, and a ticket or the membership's id is how it says so.
+We concluded that no rule could do better, since the engine gets the same requests from a client that was asleep and from one that the proxy refused. That is true of tokens too. The mistake was the 5 s: a term of minutes gives the protection of tickets, and costs a refetch only after a longer absence in which a row changed twice.
 
 ## Tests
 
-[`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs) has them, and the proxy with no tickets as an expected failure.
+[`lapses.rs`](../../crates/sharedview/tests/protocol/attacks/lapses.rs) has them.
 
 ## Second reading
 

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use hyper::{StatusCode, Uri};
 use sv_query::Shape;
+use sv_serve::Handle;
 
 use super::holder::Holder;
 use super::parameters::Parameters;
 use super::rules::{Access, Grant};
+use super::term::Consent;
 use super::tickets::Ticket;
 use crate::config::Config;
 use crate::transport::callers::Caller;
@@ -87,6 +89,16 @@ impl Gate {
         caller.authenticate(Some(&grant.user.connections))?;
         self.access.check_tables(&shape)?;
         Ok((shape, grant))
+    }
+
+    pub fn consent(&self) -> Consent {
+        Consent::new(self.config.ticket_lifetime)
+    }
+
+    /// The holder as it is now, for the stream of this handle. One with no grant has the secret, and so a proxy's consent.
+    pub fn vouching(&self, holder: Holder, grant: Option<&Grant>, handle: Option<Handle>) -> Holder {
+        let holder = if grant.is_none() { holder.during(Some(self.consent().term(handle))) } else { holder };
+        holder.recalling(&self.access.terms, handle)
     }
 
     pub fn issue_ticket(&self, user: &str, uri: &Uri) -> Result<String, Problem> {

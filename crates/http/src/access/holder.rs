@@ -29,7 +29,7 @@ pub struct Holder {
     shape: u64,
     user: u64,
     has_token: bool,
-    /// It is set if access rests on a claim or a ticket, which the user can lose and regain.
+    /// It is set if access rests on a claim, a ticket or a proxy, which the user can lose and regain.
     term: Option<Term>,
 }
 
@@ -104,8 +104,8 @@ impl Holder {
         seal.map_or(handle, |seal| self.signed(handle, Seal { first_sync, ..seal }))
     }
 
-    /// The time between the tokens that the handle's stream has shown and this one, if there is any. A proxy's stream
-    /// has none before its first ticket.
+    /// The time between the tokens that the handle's stream has shown and this one, if there is any. A proxy's handle
+    /// from an earlier release may have no term yet, and then has none.
     pub fn lapse(&self, handle: Handle) -> Option<Lapse> {
         self.term?.lapse_after(handle.seal.filter(|seal| self.has_token || seal.until != 0)?.until)
     }

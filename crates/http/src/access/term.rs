@@ -1,18 +1,21 @@
 //! When a user is known to have had access.
 //!
 //! The log records when a table lets a user in or shuts them out, but not when a claim or a proxy does. All that a node
-//! can know is that a user had access during the [`Term`] of each token or ticket that their stream has shown. Between two
-//! terms lies a [`Lapse`], in which they may have been offline or shut out. [`crossing`](super::crossing) gets a stream
-//! over one.
+//! can know is that a user had access during the [`Term`] of each token or ticket that their stream has shown, and of
+//! each request that a proxy has let through. Between two terms lies a [`Lapse`], in which they may have been offline or
+//! shut out. [`crossing`](super::crossing) gets a stream over one.
 
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use serde_json::Value;
+use sv_serve::Handle;
 
 /// It covers the renewal of a token that has just expired, and small differences between clocks.
 const GRACE_SECONDS: u32 = 5;
+/// How long a proxy's consent lasts if there is no `--ticket-lifetime`.
+const CONSENT: Duration = Duration::from_secs(300);
 const MOST_STREAMS: usize = 1 << 17;
 
 /// A secret hash of a stream's user, query and start.
@@ -49,6 +52,33 @@ impl Term {
     pub fn lapse_after(self, earlier_end: u32) -> Option<Lapse> {
         let [from, to] = [earlier_end, self.since].map(|time| time.saturating_add(GRACE_SECONDS));
         (self.since > from).then_some(Lapse { from, to })
+    }
+}
+
+/// How long a request that has the secret vouches for its client. A proxy's refusals never reach the engine, so a stream
+/// that has been silent for longer may have been shut out.
+#[derive(Clone, Copy)]
+pub struct Consent(Duration);
+
+impl Consent {
+    pub fn new(ticket_lifetime: Option<Duration>) -> Consent {
+        Consent(ticket_lifetime.unwrap_or(CONSENT))
+    }
+
+    /// A term is at least this long. It may fall short by a tenth, so that a handle does not change with every request.
+    pub fn least(self) -> Duration {
+        self.0 - self.0 / 10
+    }
+
+    /// The term of a request that is made now.
+    pub fn term(self, handle: Option<Handle>) -> Term {
+        let now = SystemTime::now();
+        let (term, least) = (Term::of_ticket(now + self.0, self.0), seconds_of(now + self.least()));
+        let kept = handle
+            .and_then(|it| it.seal)
+            .map(|seal| seal.until)
+            .filter(|it| (least..term.until).contains(it));
+        Term { until: kept.unwrap_or(term.until), ..term }
     }
 }
 

@@ -103,11 +103,16 @@ impl Member {
     }
 
     fn holder_of(&self, handle: Option<Handle>) -> Option<Holder> {
-        self.holder.map(|holder| holder.recalling(&self.admission.gate.access.terms, handle))
+        self.holder.map(|holder| self.admission.gate.vouching(holder, self.grant.as_deref(), handle))
     }
 
     pub fn expiry(&self) -> Option<Instant> {
         self.grant.as_ref().map(|grant| grant.expiry)
+    }
+
+    /// Whether it has the secret and a signed handle, whose term goes on for as long as the channel does.
+    pub fn has_consent(&self) -> bool {
+        self.grant.is_none() && self.holder.is_some()
     }
 
     pub fn is_named(&self) -> bool {

@@ -38,6 +38,7 @@ const MAX_DEBT: Duration = Duration::from_secs(30);
 const MAX_REFUSAL_BYTES: usize = 16 << 10;
 /// A shape whose token has expired waits for its last checkpoint until no changes have been sent for this long.
 const LAST_CHECKPOINT_PATIENCE: Duration = Duration::from_secs(10);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a transport has received.
 #[derive(Debug, PartialEq)]
@@ -74,6 +75,8 @@ pub struct Session {
     deadline: Option<Instant>,
     /// It is set while shapes whose tokens have expired wait for a [last checkpoint](Channel::wind_up), until this time.
     last_call: Option<Instant>,
+    /// When [`Session::review_shapes`] last looked at them.
+    reviewed_at: Instant,
     /// The frames for the next write.
     outbox: Vec<NodeFrame>,
     outbox_bytes: usize,
@@ -106,6 +109,7 @@ impl Session {
             forgiven_at: now,
             deadline,
             last_call: None,
+            reviewed_at: now,
             outbox,
             outbox_bytes,
         })
@@ -285,6 +289,16 @@ impl Session {
         };
     }
 
+    /// Does for the shapes what their next request would, if they were followed over HTTP.
+    fn review_shapes(&mut self, now: Instant) {
+        if now < self.reviewed_at + REVIEW_INTERVAL.min(self.admission.gate.consent().least() / 2) {
+            return;
+        }
+        self.reviewed_at = now;
+        let consented = self.channel.shapes().filter(|(_, member)| member.has_consent());
+        Vec::from_iter(consented.map(|(id, _)| id)).into_iter().for_each(|id| self.channel.prolong(id));
+    }
+
     /// A client by POST cannot renew a token, and would begin a transaction or a catch-up again with each new one.
     fn end_expired_shapes(&mut self, now: Instant) {
         if self.last_call.is_none() {
@@ -374,100 +388,101 @@ impl Session {
         let (heartbeat, mut draining) = (self.heartbeat, self.caller.drain.subscribe());
         let replaced = self.replaced.clone();
         Box::pin(stream! {
-            let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
-            let mut replaced = pin!(replaced.notified());
-            // Resetting the timer for every write would be costly. It is left to fire early, and is then set again.
-            let (mut timer, mut sent) = (pin!(sleep_until(Instant::now())), Instant::now());
-            let (mut owes_heartbeat, mut has_sent_changes) = (false, false);
-            let close = loop {
-                if !self.outbox.is_empty() {
-                    for write in into_writes(self.take_outbox()) {
-                        yield write;
-                    }
-                    (sent, owes_heartbeat) = (Instant::now(), false);
-                }
-                if std::mem::take(&mut has_sent_changes) && self.last_call.is_some() {
-                    self.last_call = Some(Instant::now() + LAST_CHECKPOINT_PATIENCE);
-                }
-                self.end_expired_shapes(Instant::now());
-                if !self.outbox.is_empty() {
-                    continue;
-                }
-                let due = self.deadline.map_or(sent + heartbeat, |deadline| deadline.min(sent + heartbeat));
-                if !owes_heartbeat && (due < timer.deadline() || timer.is_elapsed()) {
-                    timer.as_mut().reset(due);
-                }
-                if incoming.is_none() && self.channel.shapes().len() == 0 {
-                    break Close::Done("the channel has no shapes");
-                }
-                let next_incoming = async { incoming.as_mut()?.next().await };
-                let wake = tokio::select! {
-                    biased;
-                    () = &mut drained => break Close::Unavailable("this node is shutting down, or is behind the others"),
-                    () = &mut replaced => break Close::Done("the client has opened another channel"),
-                    () = &mut timer, if !owes_heartbeat => Wake::Timer,
-                    Some(received) = next_incoming => Wake::Client(received),
-                    update = self.channel.next(), if self.is_open => Wake::Channel(update.map_err(Close::from)),
-                    () = std::future::ready(()), if owes_heartbeat => Wake::Nothing,
-                };
-                let now = Instant::now();
-                // The changes in hand may lead to the last checkpoint.
-                if self.last_call.is_none() || !matches!(wake, Wake::Channel(_)) {
-                    self.end_expired_shapes(now);
-                }
-                let (changes, checkpoint) = match wake {
-                    Wake::Client(Err(close)) | Wake::Channel(Err(close)) => break close,
-                    Wake::Client(Ok(received)) => match Box::pin(self.receive(received)).await {
-                        Ok(()) => continue,
-                        Err(close) => break close,
-                    },
-                    Wake::Timer if self.deadline.is_some_and(|deadline| deadline <= now) => {
-                        break Close::Done("the channel has had no shapes for too long");
-                    }
-                    Wake::Timer => {
-                        self.channel.advance_path_changes();
-                        owes_heartbeat = sent + heartbeat <= now;
-                        if owes_heartbeat {
-                            self.channel.request_checkpoint();
-                        }
-                        continue;
-                    }
-                    Wake::Nothing => {
-                        self.send(NodeFrame::heartbeat());
-                        continue;
-                    }
-                    Wake::Channel(Ok(Update::Ended(id, problem))) => {
-                        self.end(id, problem);
-                        self.update_deadline();
-                        continue;
-                    }
-                    Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => (changes, checkpoint),
-                };
-                self.introduce(&changes, checkpoint.as_ref());
-                has_sent_changes = !changes.is_empty();
-                for changes in changes {
-                    let (mut rest, mut must_give_way) = (changes.events(), false);
-                    while must_give_way || !rest.is_empty() {
-                        if must_give_way || self.outbox_bytes >= PIECE_BYTES {
-                            for write in into_writes(self.take_outbox()).filter(|it| !it.is_empty()) {
+                    let mut drained = pin!(async { _ = draining.wait_for(|draining| *draining).await });
+                    let mut replaced = pin!(replaced.notified());
+                    // Resetting the timer for every write would be costly. It is left to fire early, and is then set again.
+                    let (mut timer, mut sent) = (pin!(sleep_until(Instant::now())), Instant::now());
+                    let (mut owes_heartbeat, mut has_sent_changes) = (false, false);
+                    let close = loop {
+                        if !self.outbox.is_empty() {
+                            for write in into_writes(self.take_outbox()) {
                                 yield write;
                             }
-                            self.channel.give_way().await;
+                            (sent, owes_heartbeat) = (Instant::now(), false);
                         }
-                        must_give_way = self.encode(&changes, &mut rest, checkpoint.is_some());
+                        if std::mem::take(&mut has_sent_changes) && self.last_call.is_some() {
+                            self.last_call = Some(Instant::now() + LAST_CHECKPOINT_PATIENCE);
+                        }
+                        self.end_expired_shapes(Instant::now());
+        self.review_shapes(Instant::now());
+                        if !self.outbox.is_empty() {
+                            continue;
+                        }
+                        let due = self.deadline.map_or(sent + heartbeat, |deadline| deadline.min(sent + heartbeat));
+                        if !owes_heartbeat && (due < timer.deadline() || timer.is_elapsed()) {
+                            timer.as_mut().reset(due);
+                        }
+                        if incoming.is_none() && self.channel.shapes().len() == 0 {
+                            break Close::Done("the channel has no shapes");
+                        }
+                        let next_incoming = async { incoming.as_mut()?.next().await };
+                        let wake = tokio::select! {
+                            biased;
+                            () = &mut drained => break Close::Unavailable("this node is shutting down, or is behind the others"),
+                            () = &mut replaced => break Close::Done("the client has opened another channel"),
+                            () = &mut timer, if !owes_heartbeat => Wake::Timer,
+                            Some(received) = next_incoming => Wake::Client(received),
+                            update = self.channel.next(), if self.is_open => Wake::Channel(update.map_err(Close::from)),
+                            () = std::future::ready(()), if owes_heartbeat => Wake::Nothing,
+                        };
+                        let now = Instant::now();
+                        // The changes in hand may lead to the last checkpoint.
+                        if self.last_call.is_none() || !matches!(wake, Wake::Channel(_)) {
+                            self.end_expired_shapes(now);
+                        }
+                        let (changes, checkpoint) = match wake {
+                            Wake::Client(Err(close)) | Wake::Channel(Err(close)) => break close,
+                            Wake::Client(Ok(received)) => match Box::pin(self.receive(received)).await {
+                                Ok(()) => continue,
+                                Err(close) => break close,
+                            },
+                            Wake::Timer if self.deadline.is_some_and(|deadline| deadline <= now) => {
+                                break Close::Done("the channel has had no shapes for too long");
+                            }
+                            Wake::Timer => {
+                                self.channel.advance_path_changes();
+                                owes_heartbeat = sent + heartbeat <= now;
+                                if owes_heartbeat {
+                                    self.channel.request_checkpoint();
+                                }
+                                continue;
+                            }
+                            Wake::Nothing => {
+                                self.send(NodeFrame::heartbeat());
+                                continue;
+                            }
+                            Wake::Channel(Ok(Update::Ended(id, problem))) => {
+                                self.end(id, problem);
+                                self.update_deadline();
+                                continue;
+                            }
+                            Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => (changes, checkpoint),
+                        };
+                        self.introduce(&changes, checkpoint.as_ref());
+                        has_sent_changes = !changes.is_empty();
+                        for changes in changes {
+                            let (mut rest, mut must_give_way) = (changes.events(), false);
+                            while must_give_way || !rest.is_empty() {
+                                if must_give_way || self.outbox_bytes >= PIECE_BYTES {
+                                    for write in into_writes(self.take_outbox()).filter(|it| !it.is_empty()) {
+                                        yield write;
+                                    }
+                                    self.channel.give_way().await;
+                                }
+                                must_give_way = self.encode(&changes, &mut rest, checkpoint.is_some());
+                            }
+                        }
+                        checkpoint.into_iter().for_each(|checkpoint| self.send_checkpoint(checkpoint));
+                    };
+                    metrics::counter!("sharedview_channel_closes_total", "code" => close.code().to_string()).increment(1);
+                    self.send(NodeFrame::Closed(close));
+                    let last = self.take_outbox();
+                    // A client that does not read its last frame must not keep its shapes, or count towards their limits.
+                    drop(self);
+                    for write in into_writes(last) {
+                        yield write;
                     }
-                }
-                checkpoint.into_iter().for_each(|checkpoint| self.send_checkpoint(checkpoint));
-            };
-            metrics::counter!("sharedview_channel_closes_total", "code" => close.code().to_string()).increment(1);
-            self.send(NodeFrame::Closed(close));
-            let last = self.take_outbox();
-            // A client that does not read its last frame must not keep its shapes, or count towards their limits.
-            drop(self);
-            for write in into_writes(last) {
-                yield write;
-            }
-        })
+                })
     }
 }
 

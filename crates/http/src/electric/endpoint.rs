@@ -1,6 +1,6 @@
 //! The requests of Electric's protocol, once their caller has been authorised.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
@@ -19,7 +19,6 @@ use super::shapes::Shapes;
 use crate::access::gate::{Authorized, Gate};
 use crate::access::parameters::{NO_SUBSETS, Parameters};
 use crate::access::rules::Grant;
-use crate::access::term::Term;
 use crate::stream::handle;
 use crate::stream::offset::Offset;
 use crate::transport::body::Body;
@@ -62,18 +61,11 @@ impl ShapeRequest {
         };
         let may_gzip = gate.config.compress && preferences.gzip;
         let mut continuation = Continuation { may_gzip, drain: drain.clone(), ..parameters.continuation()? };
-        // A proxy may name the user in only some of a stream's requests. Each vouches for as long as a ticket would.
-        let has_tickets =
-            ticket.is_some() || continuation.handle.and_then(|it| it.seal).is_some_and(|it| it.until != 0);
-        let (holder, expiry) = match gate.config.ticket_lifetime.filter(|_| grant.is_none() && has_tickets) {
-            Some(lifetime) => {
-                let term = Term::of_ticket(SystemTime::now() + lifetime, lifetime);
-                (holder.map(|holder| holder.during(Some(term))), Some(Instant::now() + lifetime))
-            }
-            None => (holder, grant.as_ref().map(|grant| grant.expiry)),
+        continuation.holder = holder.map(|holder| gate.vouching(holder, grant.as_ref(), continuation.handle));
+        continuation.expiry = match &grant {
+            Some(grant) => Some(grant.expiry),
+            None => holder.map(|_| Instant::now() + gate.consent().least()),
         };
-        continuation.holder = holder.map(|holder| holder.recalling(&gate.access.terms, continuation.handle));
-        continuation.expiry = expiry;
         continuation.comparison = Comparison::read(&body, &shape, &continuation.offset)?;
         preferences.schema_in_body = parameters.takes_schema_in_body;
         if parameters.asks_for_subset || continuation.comparison.is_none() && !body.is_empty() {

@@ -33,7 +33,7 @@ pub struct Continuation {
     pub handle: Option<Handle>,
     /// Whose seal the handle must have. It comes from authorising the request.
     pub holder: Option<Holder>,
-    /// When its token or its ticket expires, and a live response must end.
+    /// When its token or its proxy's consent expires, and a live response must end.
     pub expiry: Option<tokio::time::Instant>,
     pub expired_handle: Option<Handle>,
     /// If it is set, the handle and the offset are those of the same window with this smaller limit.

@@ -492,15 +492,43 @@ async fn a_ticket_vouches_only_for_its_lifetime() {
     assert_eq!(ended["headers"]["sharedview-refetch-reason"], "access_lapsed");
 }
 
-/// A proxy's refusals never reach the engine. Without tickets nothing says how long its consent lasts.
+/// A proxy's refusals never reach the engine, so each of its requests vouches for as long as a ticket would.
 #[tokio::test]
-#[should_panic(expected = "a proxy's client was sent what came and went while the proxy refused it")]
-async fn known_issue_a_proxys_client_without_tickets_resumes_across_a_lapse() {
+async fn so_does_the_request_of_a_proxy_that_asks_for_no_tickets() {
+    let (world, _file, query) = proxied_world().await;
+    let (quiet, public) =
+        (query.replace("org=", "id=3+AND+org="), query.replace("&secret=", "&shared_cache_secret="));
+    let sync = async |query: &str| world.shape(&format!("{query}&offset=-1")).await;
+    let [first, first_quiet, first_public] = [sync(&query).await, sync(&quiet).await, sync(&public).await];
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    for mode in ["", "&live=true", "&live=true&live_sse=true", "&log=changes_only"] {
+        let refused = world.shape(&format!("{query}&{}{mode}", first.place())).await;
+        assert_eq!(refused.header("sharedview-refetch-reason"), "access_lapsed", "{mode}");
+    }
+    let open = json!({ "type": "open", "shapes": [entry(0, &format!("/v1/shape?{query}"), &first)] });
+    let ended = Channel::open(&world.client, Transport::WebSocket, &[open]).await.end_of(0).await;
+    assert_eq!(ended["headers"]["sharedview-refetch-reason"], "access_lapsed");
+
+    assert_eq!(world.shape(&format!("{quiet}&{}", first_quiet.place())).await.status, 200);
+    assert!(world.shape(&format!("{public}&{}", first_public.place())).await.text().contains("complaint"));
+}
+
+#[tokio::test]
+async fn a_channel_with_the_secret_has_no_lapse_while_it_is_open() {
     let (world, _file, query) = proxied_world().await;
     let first = world.shape(&format!("{query}&offset=-1")).await;
-    complain_after_expiry(&world, get_current_timestamp()).await;
-    assert!(
-        !world.poll(&query, &first).await.text().contains("complaint"),
-        "a proxy's client was sent what came and went while the proxy refused it"
-    );
+    let open = json!({ "type": "open", "shapes": [entry(0, &format!("/v1/shape?{query}"), &first)] });
+    let mut channel = Channel::open(&world.client, Transport::WebSocket, &[open]).await;
+    let (mut handle, end) = (Value::Null, get_current_timestamp() + LIFETIME + 8);
+    let last = loop {
+        world.sql("UPDATE docs SET body = md5(body) WHERE id = 1").await;
+        let frame = channel.frame().await;
+        handle = frame["joined"][0].get("handle").cloned().unwrap_or(handle);
+        if frame["type"] == "checkpoint" && get_current_timestamp() > end {
+            break frame;
+        }
+    };
+    let (handle, position) = (handle.as_str().unwrap(), last["position"].as_str().unwrap());
+    let resumed = world.shape(&format!("{query}&handle={handle}&offset={position}_{}", last["check"])).await;
+    assert_eq!(resumed.status, 200, "{resumed:?}");
 }
