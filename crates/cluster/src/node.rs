@@ -242,6 +242,9 @@ impl ClusterNode {
             (NodeRequest::Snapshot, _, Ok(ingest)) => {
                 ingest.snapshot().await.map_or_else(NodeReply::IngestFailed, NodeReply::Snapshot)
             }
+            (NodeRequest::ClockRange(age), _, Ok(ingest)) => {
+                ingest.clock_range(age).await.map_or_else(NodeReply::IngestFailed, NodeReply::ClockRange)
+            }
             (NodeRequest::Head, _, Ok(ingest)) => position(ingest.head().await),
             (NodeRequest::ConfirmedHead, _, Ok(ingest)) => position(ingest.confirmed_head().await),
             _ => NodeReply::IngestFailed(IngestError::NotLeader),

@@ -119,6 +119,13 @@ impl Ingest for Cluster {
         ask_position(self, NodeRequest::ConfirmedHead).await
     }
 
+    async fn clock_range(&self, age: std::time::Duration) -> Result<Option<[i64; 2]>, IngestError> {
+        match wait_and_ask(self, NodeRequest::ClockRange(age)).await? {
+            NodeReply::ClockRange(range) => Ok(range),
+            _ => Err(misfit().into()),
+        }
+    }
+
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
         match wait_and_ask(self, NodeRequest::Snapshot).await? {
             NodeReply::Snapshot(snapshot) => Ok(snapshot),

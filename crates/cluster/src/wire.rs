@@ -48,6 +48,7 @@ pub enum NodeRequest {
     Collation(SourceHistory, CollationId),
     Head,
     ConfirmedHead,
+    ClockRange(std::time::Duration),
     Snapshot,
     /// It has a reply for each part.
     Fill(FillRequest),
@@ -112,6 +113,7 @@ impl NodeRequest {
             | NodeRequest::Reaches(_)
             | NodeRequest::Head
             | NodeRequest::Snapshot
+            | NodeRequest::ClockRange(_)
             | NodeRequest::ConfirmedHead => Priority::Move,
             NodeRequest::IngestHealth
             | NodeRequest::StoreHealth
@@ -134,6 +136,7 @@ pub enum NodeReply {
     Table(Box<sv_model::Table>),
     Collation(CollationReport),
     Snapshot(SourceSnapshot),
+    ClockRange(Option<[i64; 2]>),
     Fill(FillPart),
     IngestFailed(IngestError),
     /// It is `None` if the node has not started to follow the log.

@@ -15,6 +15,7 @@ use sv_ports::{
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::clock_watch::{self, ClockWatch};
 use crate::election::{Election, NAME_TAKEN};
 use crate::leadership::Leadership;
 use crate::{Config, Policy, fills};
@@ -69,16 +70,19 @@ pub struct Ingester {
     source: Arc<dyn Source>,
     log: Arc<dyn LogWriter>,
     policy: Policy,
-    _election: JoinSet<()>,
+    clock: Arc<ClockWatch>,
+    _tasks: JoinSet<()>,
 }
 
 impl Ingester {
     pub fn start(config: Config, source: Arc<dyn Source>, log: Arc<dyn LogWriter>) -> Arc<Ingester> {
         let (sender, phase) = watch::channel(Phase::Starting);
         let (policy, failures) = (config.policy.clone(), watch::Sender::default());
-        let mut election = JoinSet::new();
-        election.spawn(Election::new(config, source.clone(), log.clone(), sender, failures.clone()).run());
-        Arc::new(Ingester { phase, failures, source, log, policy, _election: election })
+        let mut tasks = JoinSet::new();
+        tasks.spawn(Election::new(config, source.clone(), log.clone(), sender, failures.clone()).run());
+        let clock = Arc::<ClockWatch>::default();
+        tasks.spawn(watch_clock(clock.clone(), phase.clone()));
+        Arc::new(Ingester { phase, failures, source, log, policy, clock, _tasks: tasks })
     }
 
     pub fn status(&self) -> Status {
@@ -150,6 +154,15 @@ impl Ingester {
     }
 }
 
+/// It outlasts each leadership, since a promotion ends one and may bring another clock.
+async fn watch_clock(clock: Arc<ClockWatch>, phase: watch::Receiver<Phase>) {
+    loop {
+        sleep(clock_watch::INTERVAL).await;
+        let leadership = if let Phase::Leading(it) = &*phase.borrow() { it.clone() } else { continue };
+        _ = clock.clone().read(leadership).await;
+    }
+}
+
 #[async_trait]
 impl Ingest for Ingester {
     async fn join(&self, table: TableName) -> Result<Position, IngestError> {
@@ -209,6 +222,11 @@ impl Ingest for Ingester {
             self.call(|it| async move { Ok(((it.epoch, it.server), it.head().await?)) }).await?;
         let current = self.log.current_writer().await.map_err(|error| Outage::Log(error.to_string()))?;
         if current == Some(own) { Ok(head) } else { Err(IngestError::NotLeader) }
+    }
+
+    async fn clock_range(&self, age: Duration) -> Result<Option<[i64; 2]>, IngestError> {
+        self.call(|leadership| self.clock.clone().read(leadership)).await?;
+        Ok(self.clock.range(age))
     }
 
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {

@@ -19,6 +19,7 @@ mod batcher;
 mod catalog_events;
 mod claim;
 mod clock;
+mod clock_watch;
 mod config;
 mod continuity;
 mod election;

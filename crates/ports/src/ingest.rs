@@ -121,6 +121,12 @@ pub trait Ingest: Send + Sync + 'static {
         self.head().await
     }
 
+    /// The earliest and the latest time that the source's clock would show now, had it kept any setting that it has had
+    /// within the past `age`. They are in microseconds since 1970, and are `None` if the source has no clock that runs.
+    async fn clock_range(&self, _age: std::time::Duration) -> Result<Option<[i64; 2]>, IngestError> {
+        Ok(None)
+    }
+
     /// Which transactions have ended, as the source sees it now.
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
         Err(IngestError::no_snapshots())

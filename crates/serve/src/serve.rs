@@ -295,6 +295,11 @@ impl Serve {
         self.front.hearing.unless_let_go(pass).await
     }
 
+    /// [`sv_ports::Ingest::clock_range`].
+    pub async fn source_clock_range(&self, age: std::time::Duration) -> Result<Option<[i64; 2]>, Refusal> {
+        self.front.hearing.unless_let_go(async { Ok(self.front.ingest.clock_range(age).await?) }).await
+    }
+
     /// Call it before choosing the position of a client's first rows, so that their snapshot can include the writes from
     /// before the node started or the tables joined. It seldom waits, and gives up after a few seconds.
     pub async fn await_snapshot(&self, subscription: &Subscription) {

@@ -10,12 +10,14 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use serde_json::Value;
-use sv_serve::Handle;
+use sv_serve::{Handle, Refusal, Serve};
 
 /// It covers the renewal of a token that has just expired, and small differences between clocks.
 const GRACE_SECONDS: u32 = 5;
 /// How long a proxy's consent lasts if there is no `--ticket-lifetime`.
 const CONSENT: Duration = Duration::from_secs(300);
+/// A smaller difference between two clocks may be the time that it took to compare them. The grace covers it.
+const LEAST_SKEW_SECONDS: u32 = 2;
 const MOST_STREAMS: usize = 1 << 17;
 
 /// A secret hash of a stream's user, query and start.
@@ -87,6 +89,26 @@ impl Consent {
 pub struct Lapse {
     pub from: u32,
     pub to: u32,
+}
+
+impl Lapse {
+    /// The commit times that may lie in the lapse. Those are by the source's clock, and tokens are judged by this node's.
+    pub async fn by_source_clock(self, serve: &Serve) -> Result<Lapse, Refusal> {
+        let asked = seconds_since_1970();
+        let age = Duration::from_secs(asked.saturating_sub(self.from).into());
+        let Some(range) = serve.source_clock_range(age).await? else { return Ok(self) };
+        let [earliest, latest] = range.map(|micros| (micros / 1_000_000).clamp(0, u32::MAX.into()) as u32);
+        Ok(self.widened(seconds_since_1970().saturating_sub(earliest), latest.saturating_sub(asked)))
+    }
+
+    /// The skews are rounded up, since a [crossing](super::crossing) keeps its progress only while the lapse begins at one time.
+    fn widened(self, behind: u32, ahead: u32) -> Lapse {
+        let [behind, ahead] = [behind, ahead].map(|skew| match skew {
+            ..LEAST_SKEW_SECONDS => 0,
+            _ => skew.checked_next_power_of_two().unwrap_or(u32::MAX),
+        });
+        Lapse { from: self.from.saturating_sub(behind), to: self.to.saturating_add(ahead) }
+    }
 }
 
 /// The latest unbroken run of tokens that each stream has shown to this node. A handle records a token only if its request

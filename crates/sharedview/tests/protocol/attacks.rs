@@ -12,6 +12,7 @@ mod narrowing;
 mod newcomers;
 mod opening;
 mod secrets;
+mod skew;
 mod slips;
 mod slow_readers;
 mod smuggling;

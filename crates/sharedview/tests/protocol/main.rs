@@ -50,7 +50,10 @@ struct World {
 
 impl World {
     async fn new(schema: &str, flags: &[&str]) -> World {
-        let postgres = Postgres::start().await.unwrap();
+        World::on_server(Postgres::start().await.unwrap(), schema, flags).await
+    }
+
+    async fn on_server(postgres: Postgres, schema: &str, flags: &[&str]) -> World {
         postgres.execute(schema).await.unwrap();
         let engine = edges::engine_or_edge(&postgres, options(flags)).await.unwrap();
         World { client: Client::new(engine.port()), engine, postgres }

@@ -1,0 +1,84 @@
+//! Postgres's clock, which dates its commits, differs from the one by which tokens are issued and judged.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use jsonwebtoken::get_current_timestamp;
+use serde_json::json;
+use sv_testbed::{Postgres, PostgresOptions, Scratch};
+use tokio::time::sleep;
+
+use super::{KEY, SECRET, bearer, signed};
+use crate::World;
+
+const SHAPES: &str = "shapes.docs = { table = 'docs', where = 'org = $1', params = [{ claim = 'org' }] }";
+const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, body text, org text DEFAULT 'acme');
+    CREATE INDEX ON docs (org); INSERT INTO docs VALUES (1, 'welcome')";
+const LIFETIME: u64 = 5;
+
+/// Postgres reads the time with `gettimeofday`. This one adds the seconds that are in the file `SKEW`.
+const SHIM: &str = r#"
+    #include <fcntl.h>
+    #include <stdlib.h>
+    #include <sys/time.h>
+    #include <time.h>
+    #include <unistd.h>
+    int gettimeofday(struct timeval *time, void *zone) {
+        char text[16] = "";
+        int file = open(SKEW, O_RDONLY);
+        if (file >= 0 && read(file, text, sizeof text - 1) >= 0) close(file);
+        struct timespec now;
+        clock_gettime(CLOCK_REALTIME, &now);
+        *time = (struct timeval) { now.tv_sec + atoi(text), now.tv_nsec / 1000 };
+        return 0;
+    }"#;
+
+/// A complaint comes and goes while a user has no token. The clock has the second skew when they return.
+async fn return_after_a_lapse([during, after]: [i32; 2]) {
+    let scratch = Scratch::new("skew").unwrap();
+    let (shim, skew) = (scratch.join("shim.so"), scratch.join("seconds"));
+    std::fs::write(&skew, format!("{during:8}")).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-xc", "-", &format!("-DSKEW={skew:?}"), "-o"]).arg(&shim);
+    let mut compiler = compiler.stdin(Stdio::piped()).spawn().unwrap();
+    compiler.stdin.take().unwrap().write_all(SHIM.as_bytes()).unwrap();
+    assert!(compiler.wait().unwrap().success());
+    let environment = vec![("LD_PRELOAD".into(), shim.to_str().unwrap().into())];
+    let postgres = Postgres::start_with(PostgresOptions { environment, ..Default::default() }).await.unwrap();
+    let shapes = scratch.join("shapes.toml");
+    std::fs::write(&shapes, SHAPES).unwrap();
+    let flags = ["--secret", SECRET, "--jwt-secret", KEY, "--shapes", shapes.to_str().unwrap()];
+    let world = World::on_server(postgres, DOCS, &flags).await;
+
+    let member = |lifetime| {
+        let now = get_current_timestamp();
+        bearer(&world, &signed(KEY.as_bytes(), json!({ "org": "acme", "iat": now, "exp": now + lifetime })))
+    };
+    member(3600).get("/v1/shapes/docs?offset=-1").await;
+    let place = member(LIFETIME).get("/v1/shapes/docs?offset=-1").await.place();
+    sleep(Duration::from_secs(LIFETIME + 7)).await;
+    world.sql("INSERT INTO docs VALUES (2, 'complaint')").await;
+    world.sql("DELETE FROM docs WHERE id = 2; UPDATE docs SET body = 'welcome back'").await;
+    sleep(Duration::from_secs(2)).await;
+    let mut file = std::fs::OpenOptions::new().write(true).open(&skew).unwrap();
+    file.write_all(format!("{after:8}").as_bytes()).unwrap();
+
+    let refused = member(3600).get(&format!("/v1/shapes/docs?{place}")).await;
+    assert_eq!(refused.header("sharedview-refetch-reason"), "access_lapsed", "{refused:?}");
+}
+
+#[tokio::test]
+async fn a_clock_that_is_ahead_reveals_no_lapse() {
+    return_after_a_lapse([30, 30]).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_that_is_behind() {
+    return_after_a_lapse([-30, -30]).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_that_has_been_corrected_since() {
+    return_after_a_lapse([30, 0]).await;
+}
