@@ -388,7 +388,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [SIGHUP killed a node that takes no clients](sighup-kills-a-node-that-takes-no-clients.md)
 - [`SIGHUP` killed a node with no shapes](sighup-kills-a-node-with-no-shapes.md)
 - [A sign-out shut the next client out of PGlite](sign-out-shuts-the-next-client-out-of-pglite.md)
-- [A skewed clock reveals part of a lapse](skewed-clock-reveals-a-lapse.md)
+- [A skewed clock revealed part of a lapse](skewed-clock-reveals-a-lapse.md)
 - [A first sync of busy rows may never end if its pages outlast its tokens](slow-first-sync-lapses-for-ever.md)
 - [A slow query froze a server-rendered page](slow-query-freezes-a-server-rendered-page.md)
 - [A slow refetch ended every effect](slow-refetch-ends-effects.md)
