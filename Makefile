@@ -22,7 +22,8 @@ test-node: clients/typescript/node_modules
 test-programs:
 	nice cargo test --workspace --locked --no-run
 
-test-docs: time-test-programs
+time-test-docs: time-test-programs
+test-docs:
 	cargo test --workspace --locked --doc
 
 # One pool for the tests of every crate, as .config/nextest.toml arranges them: make test-rust ARGS='-E "test(moves::)"'

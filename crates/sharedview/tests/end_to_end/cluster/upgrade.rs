@@ -1,9 +1,9 @@
-//! The last release runs under writes, all its nodes stop, and this build starts on the same data directories, log and
+//! A release runs under writes, all its nodes stop, and this build starts on the same data directories, log and
 //! database. Nobody may refetch, and no stored row may be read from Postgres again.
 //!
 //! If a change makes these tests fail, it has broken a rule of `CONTRIBUTING.md`.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use anyhow::{Result, ensure};
 use jsonwebtoken::{EncodingKey, Header};
@@ -14,7 +14,6 @@ use sv_testbed::{Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earli
 use super::{MORE_TEAMS, Stage, small, total};
 use crate::scene::{Processes, Scene, TEAMS, TOUCH, catch_up, visible_to};
 
-const RELEASE: &str = "e2cbe868";
 const FILLS: &str = r#"sharedview_store_filled_groups_total{from="source"}"#;
 /// A move and some changes, which every query below notices.
 const WRITES: &str = "
@@ -34,15 +33,7 @@ fn queries() -> Vec<Query> {
     ]
 }
 
-/// `$SV_EARLIER` names another commit.
-async fn release() -> Result<PathBuf> {
-    let commit = std::env::var("SV_EARLIER").unwrap_or(RELEASE.into());
-    tokio::task::spawn_blocking(move || earlier_engine(&commit)).await?
-}
-
 async fn database() -> Result<Postgres> {
-    // Nothing runs until the release is built, since that can take minutes.
-    release().await?;
     let postgres = Postgres::start().await?;
     postgres.execute(&format!("{TEAMS};{MORE_TEAMS}")).await?;
     Ok(postgres)
@@ -81,12 +72,13 @@ async fn stop(engine: &mut Engine) -> Result<()> {
 
 /// `prepare` runs while no node does.
 async fn upgrade_a_cluster(
+    release: &Path,
     postgres: Postgres,
     url: &str,
     prepare: impl AsyncFnOnce(&Postgres) -> Result<()>,
 ) -> Result<()> {
     let capture = Capture::begin(&postgres.url()).await?;
-    let engine = EngineOptions { binary: Some(release().await?), ..small().engine };
+    let engine = EngineOptions { binary: Some(release.into()), ..small().engine };
     let cluster = Cluster::start(url, ClusterOptions { ingest: 2, engine, ..small() }).await?;
     cluster.wait_until_placed(3).await?;
     let mut stage = Stage::around(Scene::around(cluster.serve_urls(), cluster, postgres, capture)?).await?;
@@ -111,27 +103,24 @@ async fn upgrade_a_cluster(
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_keeps_its_clients_and_its_rows() -> Result<()> {
+async fn a_cluster_keeps_its_clients_and_its_rows(release: &Path) -> Result<()> {
     let postgres = database().await?;
     let url = postgres.url();
-    upgrade_a_cluster(postgres, &url, async |_| Ok(())).await
+    upgrade_a_cluster(release, postgres, &url, async |_| Ok(())).await
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn so_does_one_whose_role_owns_nothing() -> Result<()> {
+async fn so_does_a_cluster_whose_role_owns_nothing(release: &Path) -> Result<()> {
     let postgres = database().await?;
     let url = postgres.create_role("sync").await?;
-    postgres.follow_doctor(&release().await?, &url).await?;
+    postgres.follow_doctor(release, &url).await?;
     let follow_doctor = async |postgres: &Postgres| postgres.follow_doctor(&engine_binary()?, &url).await;
-    upgrade_a_cluster(postgres, &url, follow_doctor).await
+    upgrade_a_cluster(release, postgres, &url, follow_doctor).await
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn so_does_a_single_process() -> Result<()> {
+async fn so_does_a_single_process(release: &Path) -> Result<()> {
     let postgres = database().await?;
     let capture = Capture::begin(&postgres.url()).await?;
-    let options = EngineOptions { binary: Some(release().await?), ..small().engine };
+    let options = EngineOptions { binary: Some(release.into()), ..small().engine };
     let engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
     let mut scene = Scene::around(vec![engine.url()], engine, postgres, capture)?;
     scene.synced(&visible_to(9), Transport::LongPoll).await?.leave();
@@ -149,13 +138,12 @@ async fn so_does_a_single_process() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn signed_handles_stay_good_and_unsigned_ones_open_nothing_private() -> Result<()> {
+async fn signed_handles_stay_good_and_unsigned_ones_open_nothing_private(release: &Path) -> Result<()> {
     const SECRET: &str = "the-secret-of-the-engine-and-of-its-tokens";
     let (postgres, file) = (database().await?, tempfile::NamedTempFile::new()?);
     let mine = "shapes.mine = { table = 'tasks', where = 'id = $1', params = [{ claim = 'sub' }] }";
     std::fs::write(&file, mine)?;
-    let options = EngineOptions { binary: Some(release().await?), ..EngineOptions::default() };
+    let options = EngineOptions { binary: Some(release.into()), ..EngineOptions::default() };
     let options =
         options.flag("--secret", SECRET).flag("--jwt-secret", SECRET).flag("--shapes", file.path().display());
     let mut engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
@@ -185,3 +173,30 @@ async fn signed_handles_stay_good_and_unsigned_ones_open_nothing_private() -> Re
     }
     Ok(())
 }
+
+/// Makes a module that runs each test from one release's commit. `$SV_EARLIER` names another commit.
+macro_rules! upgrades {
+    ($module:ident, $commit:literal) => {
+        upgrades!($module, $commit:
+            a_cluster_keeps_its_clients_and_its_rows,
+            so_does_a_cluster_whose_role_owns_nothing,
+            so_does_a_single_process,
+            signed_handles_stay_good_and_unsigned_ones_open_nothing_private
+        );
+    };
+    ($module:ident, $commit:literal: $($test:ident),*) => {
+        mod $module {
+            $(
+                #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+                async fn $test() -> anyhow::Result<()> {
+                    // Nothing runs until the release is built, since that can take minutes.
+                    let commit = std::env::var("SV_EARLIER").unwrap_or($commit.into());
+                    super::$test(&super::earlier_engine(&commit)?).await
+                }
+            )*
+        }
+    };
+}
+
+upgrades!(from_4bf6f264, "4bf6f264");
+upgrades!(from_e2cbe868, "e2cbe868");
