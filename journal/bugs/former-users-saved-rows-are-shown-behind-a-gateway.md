@@ -10,12 +10,12 @@ All such users had one identity, and so one record of rows.
 
 ## Fix
 
-With neither `token` nor `user`, a device's store refuses named shapes. With a token that is no JWT, the client tells `onError`, and keeps its rows under a random name, which no other tab or visit finds. Throwing there would depend on whether `token` had answered yet. A store with `load` and `write` is erased unseen if such a token has changed.
+If a client has no `user`, and either a token that is no JWT or named shapes and no `token`, a device's store keeps its rows under a random name, which no other tab or visit finds. `onError` is told once rows arrive. We first threw at such a query, which broke the tutorial: its `token` is undefined until somebody signs in. A store with `load` and `write` is erased unseen if such a token has changed.
 
 ## Cost and limits
 
-Those apps must add `user` to have rows offline.
+Those apps must add `user` to have rows offline. A `token` function that returns nothing is still taken to mean that nobody is signed in.
 
 ## Test
 
-In `clients/typescript/test/tabs.test.ts`: "with no `user`, saved rows are not shown under another token that is no JWT".
+In `clients/typescript/test/tabs.test.ts`: "with no `user`, saved rows are not shown under another token that is no JWT", and "… under another cookie".

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
+import type { SentWrite } from "../src/writes.js"
 import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
 import type { ModelRow } from "./model/database.js"
@@ -993,7 +994,7 @@ story("a write of format 1 whose token was no JWT goes only with a user who has 
   const told: unknown[] = []
   const his = openThroughGateway(api, "ben", told)
   await goOnline(api, [1])
-  assert.match(`${his.pending}${his.held}${told.slice(1)}`, /^Error: the device has pending writes/)
+  assert.match(`${his.pending}${his.held}${told}`, /^Error: the device has pending writes/)
   openThroughGateway(api, "ada")
   await goOnline(api, [1, 2])
   assert.equal(api.applied[1]!.sub, "ada")
@@ -1013,6 +1014,30 @@ story("if nobody has that writer, its writes are held without their arguments, a
   writes.release(writes.held[0]!.id)
   await goOnline(api, [1, 7])
   assert.deepEqual([api.applied[1]!.sub, writes.held, api.stored], ["ben", [], []])
+})
+
+story("with no token and no `user`, a saved write is not sent with the next user's cookie", async (api, world) => {
+  function open(sub: string) {
+    const gateway = throughGateway(world, sub)
+    const fetch: typeof gateway.fetch = (url, init) =>
+      gateway.fetch!(url, { ...init, body: init.body && `${init.body}`.replace("{", `{"token":"session-${sub}",`) })
+    const { script, client } = api.browser.open(sub, [], { ...gateway, fetch, token: undefined, onError() {} })
+    const send = (write: SentWrite) => api.route(() => api.apply(write, tokenFor({ sub })), write)
+    return { client, writes: script.createWrites(client, { send, guesses: { mark(_, _args: object) {} } }) }
+  }
+  api.route = offline
+  const ada = open("ada")
+  await Promise.all([ada.writes.run("mark", { mark: 1 }).saved, world.run()])
+  await Promise.all([ada.client.close(), world.run()])
+  const ben = open("ben")
+  ben.writes.run("mark", { mark: 2 })
+  await goOnline(api, [2])
+  assert.deepEqual([ben.writes.pending, ben.writes.held.map(({ reason }) => reason)], [[], ["unknown"]])
+  const { writes } = open("ada")
+  await world.run()
+  writes.release(writes.held[0]!.id)
+  await goOnline(api, [2, 1])
+  assert.equal(api.applied[1]!.sub, "ada")
 })
 
 story("cancelling such a write does not make its writer the user's", async (api, world) => {

@@ -726,21 +726,40 @@ tabStory("tabs with no `user` share no rows if their tokens differ and are no JW
     browser.open(sub, ["mine"], { ...throughGateway(browser.world, sub), onError: (error) => told.push(error) })
     await browser.agrees(7000)
   }
-  assert.match(`${told}`, /^(TypeError: the token is no JWT[^`]*`user`,?){2}$/)
+  assert.match(`${told}`, /^(TypeError: there is no JWT[^`]*`user`,?){2}$/)
 })
 
-tabStory("with no `user`, saved rows are not shown under another token that is no JWT", async (browser, ...tabs) => {
-  for (const tab of tabs) tab.crash()
-  browser.records.after = () => {}
-  const ada = browser.open("ada", ["mine"], { ...throughGateway(browser.world, "ada"), onError() {} })
-  await browser.agrees(7000)
-  await Promise.all([ada.client.close(), browser.world.run()])
-  ada.crash()
-  const fetch = () => Promise.reject(new TypeError("fetch failed"))
-  const ben = browser.open("ben", [], { token: "session-ben", fetch, transport: "sse", onError() {} })
-  const mine = ben.client.query("mine")
+for (const [kind, tokenOf] of Object.entries({
+  "another token that is no JWT": (sub: string) => `session-${sub}`,
+  "another cookie": () => undefined,
+})) {
+  tabStory(`with no \`user\`, saved rows are not shown under ${kind}`, async (browser, ...tabs) => {
+    for (const tab of tabs) tab.crash()
+    browser.records.after = () => {}
+    const gateway = throughGateway(browser.world, "ada")
+    // The gateway gives a channel's shapes the token too.
+    const fetch: typeof gateway.fetch = (url, init) =>
+      gateway.fetch!(url, { ...init, body: init.body && `${init.body}`.replace("{", '{"token":"session-ada",') })
+    const told: unknown[] = []
+    const ada = browser.open("ada", [], { ...gateway, fetch, token: tokenOf("ada"), onError: (it) => told.push(it) })
+    await browser.world.run()
+    const hers = ada.client.query("mine")
+    await browser.world.run(3000)
+    assert.match(`${hers.status} ${told}`, /^live TypeError: there is no JWT/)
+    await Promise.all([ada.client.close(), browser.world.run()])
+    ada.crash()
+    const offline = () => Promise.reject(new TypeError("fetch failed"))
+    const ben = browser.open("ben", [], { token: tokenOf("ben"), fetch: offline, transport: "sse" })
+    await browser.world.run()
+    const his = ben.client.query("mine")
+    assert.deepEqual(his.rows, [])
+    await browser.world.run()
+    assert.deepEqual([his.status, his.rows], ["loading", []])
+  })
+}
+
+tabStory("a page that has no token, since nobody is signed in, can open its queries", async (browser) => {
+  const mine = browser.open("ben", [], { token: undefined }).client.query("mine")
   await browser.world.run()
-  assert.deepEqual([mine.status, mine.rows], ["loading", []])
-  const { client } = browser.open("ben", [], { token: undefined })
-  assert.throws(() => client.query("mine"), /give createClient a `user`/)
+  assert.match(`${mine.error}`, /401/)
 })

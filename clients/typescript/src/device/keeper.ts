@@ -61,8 +61,10 @@ class Keeper implements Attachment {
   #ended: Promise<unknown> = Promise.resolve()
   /** The erasures that have failed, by the owner or the user whose rows are left. */
   readonly #owed = new Map<string, () => Promise<unknown>>()
-  /** What stands for the claims of a token that is no JWT. */
-  #privateName?: string
+  /** Whether the rows may depend on a user whom neither `user` nor a JWT names, and what then stands for that user. */
+  #isNameless = false
+  readonly #privateName = `${Math.random()}`
+  #hasWarned = false
   /** The last session, if it ended only because the user's claims changed. Signing out must still erase it. */
   #former?: Session
   #binding?: Binding
@@ -96,8 +98,12 @@ class Keeper implements Attachment {
 
   opening(key: QueryKey) {
     const { token, user } = this.client.options
-    // With no token, a gateway may add one by a cookie.
-    if (!user && (isProxied(key) || (isPersonal(key) && !token))) throw new TypeError(NEEDS_USER)
+    if (!user && isProxied(key)) throw new TypeError(NEEDS_USER)
+    // With no token, either nobody is signed in, or a gateway adds one by a cookie.
+    if (!user && !token && isPersonal(key) && !this.#isNameless) {
+      this.#isNameless = true
+      if (this.#identity !== undefined) this.identify()
+    }
     if (isProxied(key) && this.device.tabs && !/^(\/|https?:)/i.test(urlOf(key))) {
       throw new TypeError("another tab may fetch this query, so its `url` must begin with / or be a whole URL")
     }
@@ -135,6 +141,7 @@ class Keeper implements Attachment {
     this.#session?.published(publication)
     this.#beginIfConfirmed()
     this.#announceClaims()
+    this.#warnIfNameless()
   }
 
   refreshed() {
@@ -174,12 +181,15 @@ class Keeper implements Attachment {
     await this.erased()
   }
 
-  /** A token that is no JWT names nobody, so no other tab and no later visit may be given the rows. */
+  /** No other tab and no later visit may be given the rows of a user whom nothing names. */
   #identityOf(token: string | undefined): string {
-    if (!token || claimsOf(token)) return rightsOf(token)
-    if (!this.#privateName) this.client.report(new TypeError(`the token is no JWT, so ${NEEDS_USER}`))
-    this.#privateName ??= `${Math.random()}`
-    return this.#privateName
+    return (token ? !claimsOf(token) : this.#isNameless) ? this.#privateName : rightsOf(token)
+  }
+
+  #warnIfNameless() {
+    if (this.#hasWarned || this.#identity !== this.#privateName || this.client.core.state.results.size === 0) return
+    this.#hasWarned = true
+    this.client.report(new TypeError(`there is no JWT, so ${NEEDS_USER}`))
   }
 
   /** Reports a failure, and leaves the erasure for `erased` to try again. */

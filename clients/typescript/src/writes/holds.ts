@@ -38,7 +38,10 @@ export class Holds {
   owns(entry: Entry): boolean {
     if (!isFor(entry, this.server)) return false
     const author = this.present.authorOf(entry)
-    if (!author.isUnknown && this.present.owns(author)) return true
+    // With no token and no `user`, a cookie may have said who made it.
+    const isNameless = !author.user && !author.claims && this.writers.areNamed
+    const isThisPages = this.outbox.isOwn(entry) || this.present.isReleased(entry)
+    if (!author.isUnknown && (!isNameless || isThisPages) && this.present.owns(author)) return true
     if (this.present.isSameWithoutSubject(author)) return true
     return this.#mayBeAnybodys(entry) && this.writers.rows().has(entry.writer)
   }

@@ -463,7 +463,7 @@ export class PendingWrites implements Writes, Overlay {
       !this.#held.has(entry) &&
       !outbox.isCancelled(entry) &&
       (present.owns(entry.author)
-        ? !entry.author.isUnknown || this.#areWritersConfirmed
+        ? !isFor(entry, this.#server) || this.#areWritersConfirmed
         : isFor(entry, this.#server) && present.resembles(entry.author))
     const astray = new Set(outbox.entries.filter(isAstray).map(({ writer }) => writer))
     if (astray.size > 0) {

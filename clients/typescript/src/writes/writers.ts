@@ -50,6 +50,11 @@ export class Writers {
     return COLUMNS.every((name) => columns.some((it) => it.name === name)) ? undefined : this.#malformed
   }
 
+  /** Whether the engine chooses the rows by a token, which a gateway may have added. */
+  get areNamed(): boolean {
+    return typeof this.definition === "string"
+  }
+
   get areKnown(): boolean {
     return this.#result !== undefined && !this.error
   }

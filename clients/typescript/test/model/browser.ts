@@ -277,6 +277,8 @@ export class Tab {
           if (!tab.#isGone) browser.channels.add(this)
         }
         postMessage(message: unknown) {
+          // The model cannot stop the promises of a tab that has crashed.
+          if (tab.#isGone) return
           assert(browser.channels.has(this), "a closed channel throws")
           if (browser.losesNewsOfWrites && this.name.includes(WRITES)) return
           for (const other of browser.channels) {
