@@ -33,6 +33,21 @@ Slices have different snapshots, and that is sound. A partitioned table must hav
 
 Only the leader reads, so the number of store nodes does not matter. The scan for duplicate keys is sliced too. A join and the monitor's recheck lock the partitions without their indexes, and are admitted likewise.
 
+## What it costs
+
+These are single runs on the script's table, with Postgres 18 on four busy cores. `4bf6f264` was a release build and the new engine a development build. Postgres does most of the work.
+
+| | `4bf6f264` | in slices |
+|---|---|---|
+| Most locks in `pg_locks`, with 30 users | 22,408 | 2,648 |
+| First syncs a second, with 30 users | 19 | 44 |
+| One user's first sync, median and worst of 7 | 166 and 183 ms | 324 and 358 ms |
+| The same by the partition key | 17 and 19 ms | 23 and 33 ms |
+
+A lone read takes twice as long, probably since each slice repeats the checks of the table's members. We expected a crowd to lose too, and it gained. We did not trace why: fewer reads run, so more requests may share each. A larger `max_locks_per_transaction` makes a read one statement again.
+
+Twelve clients also synced while 853 transactions moved rows between partitions and owners, and all ended with Postgres's rows.
+
 ## What is left
 
 - Only the top level is sliced, and only by range or list on a built-in type. Partitions by hash, one huge branch, and a table with an index on an SQL function are counted whole, and may be refused where Postgres would have found spare memory.

@@ -38,6 +38,8 @@ The stream gives no time for a transaction that changes no synced row. So the mo
 
 We considered a rule with no clock: doubt the index if an unchecked write to the catalog comes before the rebuild's first transaction. By reading, `REINDEX SCHEMA CONCURRENTLY` would then make most small tables refetch, so it was not built.
 
+The first version failed its test in 4 runs of 12 on busy cores. We guessed that the test raced the check, and made it wait, but it still failed. A rebuild waits for the blocked check's snapshot, so it ends just as that check gives up, and the next attempt could find the lock free. Every later attempt now counts as late. The unchanged test then passed 32 runs of 32.
+
 The cost is that a harmless concurrent rebuild of a key makes its table's clients refetch if the leader is 3 s behind at that moment, as the rebuild of a large index can make it.
 
 ## What is left

@@ -242,10 +242,10 @@ BEGIN
 END $$;
 
 -- Tells `is_check_late` how old the oldest unchecked commit can be. It is younger than this session's last check too, unless
--- somebody is holding the checks up.
+-- somebody is holding the checks up, for which the engine gives `-infinity`.
 CREATE OR REPLACE FUNCTION @name@.note_unchecked_since(since timestamptz) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  since := greatest(since, nullif(current_setting('@name@.checked_at', true), '')::timestamptz);
+  IF since > '-infinity' THEN since := greatest(since, nullif(current_setting('@name@.checked_at', true), '')::timestamptz); END IF;
   BEGIN
     LOCK @name@.judged, @name@.watched IN ROW EXCLUSIVE MODE NOWAIT;
   EXCEPTION WHEN lock_not_available THEN

@@ -17,7 +17,7 @@ use crate::client::{Connection, array};
 use crate::config::Target;
 use crate::error::{Error, Result, code};
 use crate::inference::{InferredMigration, PartitionWrite};
-use crate::lateness::HeadReading;
+use crate::lateness::{HeadReading, LONG_AGO};
 use crate::session::{AcquiredSlot, SessionState};
 use crate::visibility::Snapshot;
 
@@ -134,11 +134,12 @@ pub struct Outcome {
 /// has stopped and then its subtransactions, or is empty if that is not known. It is an error if the history has ended.
 pub async fn check(session: &SessionState, writer: &[Xid], position: Position) -> Result<Outcome> {
     let AcquiredSlot { slot, walsender, .. } = &session.acquired;
+    let (writer, after) = (array(writer.iter().map(Xid::to_string)), position.to_string());
     let since = session.recent_heads.lock().time_before(position);
-    let parameters =
-        [slot, walsender, &*array(writer.iter().map(Xid::to_string)), &*position.to_string(), &since];
     let sql = "SELECT @name@.short_outcome(@name@.check_catalog($1, $2, $3, $4, true, $5))";
-    let outcome: Outcome = match call(session, sql, &parameters).await? {
+    // A check that has been given up at a lock is late, however soon that lock is free.
+    let [first, again] = [&*since, LONG_AGO].map(|since| [slot, walsender, &*writer, &*after, since]);
+    let outcome: Outcome = match call_with_retries(session, sql, &first, &again).await? {
         Some(outcome) => outcome,
         None => call(session, "SELECT @name@.take_outcome()", &[]).await?,
     };
@@ -180,8 +181,19 @@ pub async fn are_known(session: &SessionState, writes: &[PartitionWrite]) -> Res
 
 /// Waits out any lock, such as that of a `VACUUM FULL` of the catalog.
 pub async fn call<T: DeserializeOwned>(session: &SessionState, sql: &str, parameters: &[&str]) -> Result<T> {
+    call_with_retries(session, sql, parameters, parameters).await
+}
+
+/// `again` are the parameters of every attempt but the first.
+async fn call_with_retries<T: DeserializeOwned>(
+    session: &SessionState,
+    sql: &str,
+    first: &[&str],
+    again: &[&str],
+) -> Result<T> {
+    let mut parameters = first;
     loop {
-        match session.call_for_stream(sql, parameters).await {
+        match session.call_for_stream(sql, std::mem::replace(&mut parameters, again)).await {
             Err(error) if error.is_contention() => {
                 session.symptoms.lock().catalog_check = Some(CATALOG_LOCKED)
             }

@@ -10,6 +10,8 @@ use sv_model::Position;
 
 /// With one a second, that is more than a check may be late by.
 const KEPT_READINGS: usize = 8;
+/// Makes a check late, however recent the last one was.
+pub const LONG_AGO: &str = "-infinity";
 
 /// The end of the WAL, and a time on Postgres's clock just before it was read.
 #[derive(Deserialize)]
@@ -30,6 +32,6 @@ impl RecentHeads {
     /// A time before every commit that is after the position.
     pub fn time_before(&self, position: Position) -> String {
         let passed = self.0.iter().find(|reading| reading.head <= position);
-        passed.map_or("-infinity".into(), |reading| reading.read_at.clone())
+        passed.map_or("epoch".into(), |reading| reading.read_at.clone())
     }
 }

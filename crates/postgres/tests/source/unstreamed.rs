@@ -117,7 +117,7 @@ async fn a_table_that_the_publication_excepts_is_refused_or_leaves() -> Result<(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn another_publications_exception_is_no_obstacle() -> Result<()> {
     let schema = "CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (id * 2) STORED);
-        INSERT INTO t VALUES (1); CREATE PUBLICATION other FOR ALL TABLES EXCEPT (TABLE t)";
+        INSERT INTO t VALUES (1); CREATE PUBLICATION other FOR ALL TABLES EXCEPT (TABLE t); CREATE SCHEMA sharedview";
     let (postgres, mut follower) = start(on_19(), schema).await?;
     follower.join("t").await?;
     postgres.execute("UPDATE t SET id = 2").await?;
