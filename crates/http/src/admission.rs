@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::StatusCode;
-use sv_model::Position;
+use sv_model::{Position, Witness};
 use sv_query::Shape;
 use sv_serve::{Chunk, FirstSync, Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
 use tokio::time::Instant;
@@ -177,6 +177,20 @@ impl Admission {
             Err(refusal) => Err(refusal.into()),
         }
     }
+}
+
+/// Orders a refetch unless the witness shows that the client's position is one of this history. A restore from a memory
+/// snapshot reuses positions, and nothing else tells its clients apart. Only where the node would give no witness may a
+/// client lack one, so no refetch leads to another.
+pub async fn confirm(
+    subscription: &Subscription,
+    at: Position,
+    brought: Option<Witness>,
+) -> Result<(), Refusal> {
+    if brought.is_none() && subscription.witness(at).await?.is_some() {
+        return Err(Refusal::Refetch("bare_offset"));
+    }
+    subscription.confirm(at, brought).await
 }
 
 /// A request may wait for the store or the source, so its answer may hold what came after the token's end.

@@ -18,7 +18,7 @@ use crate::access::gate::Authorized;
 use crate::access::holder::Holder;
 use crate::access::parameters::NO_SUBSETS;
 use crate::access::rules::Grant;
-use crate::admission::Admission;
+use crate::admission::{Admission, confirm};
 use crate::stream::framer::Framer;
 use crate::stream::handle;
 use crate::stream::offset::Offset;
@@ -36,8 +36,8 @@ pub struct Member {
     named_url: Option<Box<str>>,
     /// A checkpoint of an earlier connection, before which it may not join.
     pub not_before: Option<Arc<LastCheckpoint>>,
-    /// The checkpoint or the offset that it starts from, if the client has brought its witness.
-    pub witness: Option<(Position, Witness)>,
+    /// The checkpoint or the offset that it starts from, and any witness that the client has brought.
+    pub witness: Option<(Position, Option<Witness>)>,
     /// It exists from the shape's first change until a checkpoint ends the last transaction.
     pub framer: Option<Box<Framer>>,
     /// It is set while the client waits for its first rows.
@@ -193,11 +193,12 @@ impl ChannelShape for Member {
 }
 
 /// Admits a shape by the rules of a live request. A window or an aggregate may be told to refetch because that is cheaper.
+/// `witness` is what the client brought, unless the shape has got further on this channel since.
 async fn admit_once(
     admission: &Admission,
     shape: &Shape,
     client: Resumption,
-    (witness, may_refetch, can_leap): (Option<Witness>, bool, bool),
+    (witness, may_refetch, can_leap): (Option<Option<Witness>>, bool, bool),
     (holder, grant): (Option<&Holder>, Option<&Grant>),
 ) -> Result<Admitted, Problem> {
     let offset = client.received.position().unwrap_or_default();
@@ -207,7 +208,9 @@ async fn admit_once(
     let respond = |subscription: Subscription, handle| async move {
         let place = (handle, &Offset::Through(offset));
         let (handle, leap) = admission.check_or_leap(&subscription, place, (holder, grant), can_leap).await?;
-        subscription.confirm(offset, witness).await?;
+        if let Some(brought) = witness {
+            confirm(&subscription, offset, brought).await?;
+        }
         if let Some(leap) = leap {
             return Ok(Admitted::leaping(subscription, shape, handle, leap));
         }

@@ -219,7 +219,7 @@ impl Session {
             let member = member.map(|member| member.refetching(self.refetches_windows));
             match member.and_then(|member| Ok((member, entry.resumption(cursor)?))) {
                 Ok((mut member, client)) if entry.offset.is_none() => {
-                    member.witness = client.received.position().zip(cursor_witness);
+                    member.witness = client.received.position().zip(Some(cursor_witness));
                     member.is_resumed = true;
                     self.channel.resume(entry.id, member, client);
                 }
@@ -229,8 +229,10 @@ impl Session {
                 Ok((mut member, client)) => {
                     member.first_page =
                         (client.received == Received::Nothing).then(|| FirstPage::new(entry.id));
-                    member.witness =
-                        client.received.position().zip(entry.offset.as_deref().and_then(offset::witness));
+                    member.witness = client
+                        .received
+                        .position()
+                        .zip(Some(entry.offset.as_deref().and_then(offset::witness)));
                     member.not_before = self.last_checkpoint.clone();
                     self.channel.add(entry.id, member, client);
                 }

@@ -15,7 +15,7 @@ use super::request::{Continuation, Mode};
 use crate::access::crossing::LAPSED;
 use crate::access::holder::Holder;
 use crate::access::rules::Grant;
-use crate::admission::Admission;
+use crate::admission::{Admission, confirm};
 use crate::stream::framer::Dialect;
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
@@ -59,7 +59,7 @@ impl SmallerWindow {
             let access = (continuation.holder.as_ref(), grant);
             let handle =
                 admission.check_offset(&subscription, (handle, &continuation.offset), access).await?;
-            continuation.confirm(&subscription).await.map(|()| handle)
+            confirm(&subscription, at, continuation.witness).await.map(|()| handle)
         };
         let handle = admit(&admission.serve, &smaller, &continuation.resumption(), check).await?;
         Ok(SmallerWindow { limit, at, handle })

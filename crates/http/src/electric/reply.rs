@@ -96,7 +96,7 @@ impl Reply {
         let mut headers = HeaderMap::with_capacity(12);
         let mut status = StatusCode::OK;
         headers.insert(HANDLE, value(continuation.lift.handle_text(self.handle)));
-        headers.insert(OFFSET, self.offset_header(continuation));
+        headers.insert(OFFSET, value(shown(&self.offset, continuation).text(self.witness)));
         headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, config));
         headers.insert(header::CONTENT_TYPE, JSON);
         if self.up_to_date {
@@ -126,13 +126,6 @@ impl Reply {
         // An event stream compresses itself.
         let is_compressed = continuation.may_gzip && (continuation.mode == Mode::Events || self.body.gzip());
         response(status, headers, self.body, is_compressed)
-    }
-
-    /// An event stream gives back the offset that it was asked with.
-    fn offset_header(&self, continuation: &Continuation) -> HeaderValue {
-        let witness =
-            self.witness.filter(|_| continuation.mode != Mode::Events || continuation.witness.is_some());
-        value(shown(&self.offset, continuation).text(witness))
     }
 
     fn cache_control(
@@ -170,15 +163,9 @@ impl Reply {
         format!("\"{}\"", &blake3::hash(stretch.as_bytes()).to_hex()[..32])
     }
 
-    fn cursor(&self, continuation: &Continuation) -> u128 {
+    fn cursor(&self, continuation: &Continuation) -> u64 {
         let has_stayed = shown(&self.offset, continuation) == shown(&continuation.offset, continuation);
-        let next = cursor::next(has_stayed.then_some(continuation.cursor));
-        match (continuation.mode, &self.offset, self.witness) {
-            (Mode::Events, &Offset::Through(at), Some(witness)) => {
-                cursor::of_events(next, self.handle, at, witness)
-            }
-            _ => next.into(),
-        }
+        cursor::next(has_stayed.then_some(continuation.cursor))
     }
 }
 

@@ -2,12 +2,11 @@
 
 use sv_model::{Position, Witness};
 use sv_query::HOW_TO_PAGE;
-use sv_serve::{Handle, Refusal, Resumption, Subscription};
+use sv_serve::{Handle, Resumption};
 
 use crate::access::holder::Holder;
 use crate::access::parameters::{Parameters, Text};
 use crate::electric::comparison::Comparison;
-use crate::stream::cursor;
 use crate::stream::framer::Dialect;
 use crate::stream::handle;
 use crate::stream::lift::Lift;
@@ -27,8 +26,8 @@ pub enum Mode {
 #[derive(Debug, PartialEq)]
 pub struct Continuation {
     pub offset: Offset,
-    /// The one that came with the offset, and the position that it is of.
-    pub witness: Option<(Position, Witness)>,
+    /// The one that came with the offset.
+    pub witness: Option<Witness>,
     /// `None` if the client sent no handle, or one that this engine did not issue.
     pub handle: Option<Handle>,
     /// Whose seal the handle must have. It comes from authorising the request.
@@ -50,7 +49,7 @@ pub struct Continuation {
     pub drain: Drain,
     /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
     pub wants_only_changes: bool,
-    pub cursor: cursor::Brought,
+    pub cursor: u64,
     /// The offset has been read back through it already.
     pub lift: Lift,
     /// The position that the client has been shown. It is set only for Electric's libraries, which all name a `log`.
@@ -60,14 +59,6 @@ pub struct Continuation {
 impl Continuation {
     pub fn dialect(&self) -> Dialect {
         Dialect { lift: self.lift, is_padded: self.is_padded }
-    }
-
-    /// Orders a refetch if its witness is not this history's.
-    pub async fn confirm(&self, subscription: &Subscription) -> Result<(), Refusal> {
-        match self.witness {
-            Some((at, witness)) => subscription.confirm(at, Some(witness)).await,
-            None => Ok(()),
-        }
     }
 
     pub fn resumption(&self) -> Resumption {
@@ -111,15 +102,9 @@ impl Parameters<'_> {
         };
         let handle = self.handle.as_deref().and_then(handle::parse);
         let handle = handle.filter(|_| !self.offset.as_deref().is_some_and(offset::is_of_subset));
-        let witness = match offset {
-            Offset::Within(at, _) | Offset::Through(at) => {
-                Some(at).zip(self.offset.as_deref().and_then(offset::witness))
-            }
-            _ => None,
-        };
         Ok(Continuation {
             offset,
-            witness,
+            witness: self.offset.as_deref().and_then(offset::witness),
             handle,
             holder: None,
             expiry: None,
@@ -134,7 +119,7 @@ impl Parameters<'_> {
             lift,
             seen: seen.filter(|_| self.names_full_log()),
             wants_only_changes: self.wants_only_changes(),
-            cursor: self.cursor.as_deref().and_then(cursor::Brought::parse).unwrap_or_default(),
+            cursor: self.cursor.as_deref().and_then(|text| text.parse().ok()).unwrap_or_default(),
         })
     }
 

@@ -20,7 +20,7 @@ use crate::access::gate::Gate;
 use crate::access::holder::sealed;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
-use crate::admission::{Admission, check_expiry};
+use crate::admission::{Admission, check_expiry, confirm};
 use crate::electric::comparison::ComparisonMemory;
 use crate::electric::events::events;
 use crate::electric::growth::SmallerWindow;
@@ -154,7 +154,7 @@ impl Shapes {
                 let place = (handle, &continuation.offset);
                 let checked =
                     self.admission.check_or_leap(subscription, place, (holder, grant), can_leap).await?;
-                Box::pin(confirm(subscription, at, continuation)).await?;
+                Box::pin(confirm(subscription, at, continuation.witness)).await?;
                 checked
             }
             _ => {
@@ -216,7 +216,8 @@ impl Shapes {
                 if let Some(snapshot) = snapshot.filter(|_| continuation.wants_only_changes) {
                     framer.snapshot_end(&snapshot);
                 }
-                (Offset::Through(at), true, Body::Whole(framer.finish(Some(at))))
+                let witness = subscription.witness(at).await?;
+                (Offset::Through(at), true, Body::Whole(framer.finish(Some((at, witness)))))
             }
         };
         let stage = match (&continuation.offset, first_sync(handle), up_to_date) {
@@ -267,6 +268,7 @@ impl Shapes {
         let subscription = &reader.subscription;
         let up_to_date = is_first && reader.after.is_none() && next.is_none();
         let offset = offset_of(next);
+        let reached = if up_to_date { Some((at, subscription.witness(at).await?)) } else { None };
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = reader.send(rows, skip, framer, move |mut framer| {
             if is_first {
@@ -275,7 +277,7 @@ impl Shapes {
             if let Some(snapshot) = &snapshot {
                 framer.snapshot_end(snapshot);
             }
-            framer.finish(up_to_date.then_some(at))
+            framer.finish(reached)
         });
         Ok((offset, up_to_date, body.await?.until(Instant::now() + self.page_timeout)))
     }
@@ -355,24 +357,6 @@ fn first_sync(handle: Handle) -> FirstSync {
     handle.seal.unwrap_or_default().first_sync
 }
 
-/// Orders a refetch if the client is from a future that a restore has undone. Without padding, an event stream's client
-/// brings only the witness of where its stream opened. That may be long ago, and is read from the store only for a client
-/// that is behind anyway. Otherwise a failover would make a read for every client.
-async fn confirm(
-    subscription: &Subscription,
-    offset: Position,
-    continuation: &Continuation,
-) -> Result<(), Refusal> {
-    let Continuation { witness, cursor, handle, .. } = *continuation;
-    let opened_at = handle.filter(|_| witness.is_none()).and_then(|handle| cursor.opened_at(handle));
-    let own = match opened_at.filter(|opened_at| *opened_at <= offset) {
-        None => return continuation.confirm(subscription).await,
-        Some(at) if subscription.witness_in_memory(offset).is_some() => subscription.witness_in_memory(at),
-        Some(at) => subscription.witness(at).await?,
-    };
-    if own.is_none_or(|own| cursor.has(own)) { Ok(()) } else { Err(Refusal::Refetch("restored")) }
-}
-
 /// The next offset, whether it is up to date, and the messages that lead there.
 type Answer = (Offset, bool, Body);
 
@@ -436,6 +420,7 @@ async fn changes_through(
     mut feed: Feed,
     mut framer: Framer,
 ) -> Result<Body, Refusal> {
+    let reached = if up_to_date { Some((end, feed.witness(end).await?)) } else { None };
     let pieces = try_stream! {
         loop {
             let wanted = chunk.events.partition_point(|event| event.candidate.position <= end);
@@ -456,7 +441,7 @@ async fn changes_through(
             }
             chunk = feed.next().await?;
         }
-        yield framer.finish(up_to_date.then_some(end));
+        yield framer.finish(reached);
     };
     Body::from_pieces(pieces.boxed()).await
 }

@@ -188,22 +188,27 @@ impl Framer {
         self.open = Some((position, index));
     }
 
-    /// Says that the client's rows are now exactly the query's at `position`.
-    fn up_to_date(&mut self, position: Position, padding: Option<Witness>) {
+    /// Says that the client's rows are now exactly the query's at `position`, and gives the offset to resume from.
+    fn up_to_date(&mut self, position: Position, witness: Option<Witness>) {
+        let position = self.dialect.lift.shown(position).0;
         self.end_transaction();
         self.begin_message();
         self.piece.extend_from_slice(br#"{"headers":{"control":"up-to-date","global_last_seen_lsn":""#);
-        message::write_number(&mut self.piece, self.dialect.lift.shown(position).0);
-        if let Some(witness) = padding {
+        message::write_number(&mut self.piece, position);
+        if let Some(witness) = witness.filter(|_| self.dialect.is_padded) {
             offset::write_padding(&mut self.piece, witness);
         }
+        self.piece.extend_from_slice(br#"","offset":""#);
+        message::write_number(&mut self.piece, position);
+        self.piece.push(b'_');
+        message::write_number(&mut self.piece, witness.map_or(0, Witness::number));
         self.end_message(b"\"}}");
     }
 
     /// The same on an event stream of this feed.
     pub async fn up_to_date_with(&mut self, feed: &Feed, position: Position) -> Result<(), Refusal> {
-        let padding = if self.dialect.is_padded { Box::pin(feed.witness(position)).await? } else { None };
-        self.up_to_date(position, padding);
+        let witness = Box::pin(feed.witness(position)).await?;
+        self.up_to_date(position, witness);
         Ok(())
     }
 
@@ -250,9 +255,9 @@ impl Framer {
     }
 
     /// Closes the JSON array, and returns the last piece.
-    pub fn finish(mut self, up_to_date: Option<Position>) -> Bytes {
+    pub fn finish(mut self, up_to_date: Option<(Position, Option<Witness>)>) -> Bytes {
         match up_to_date {
-            Some(position) => self.up_to_date(position, None),
+            Some((position, witness)) => self.up_to_date(position, witness),
             None => self.end_transaction(),
         }
         self.piece.extend_from_slice(if self.started { b"]" } else { b"[]" });

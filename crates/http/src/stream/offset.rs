@@ -14,9 +14,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sv_model::{Position, Witness};
-use sv_serve::{Handle, Receipt, Received};
-
-use crate::stream::handle;
+use sv_serve::Received;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Offset {
@@ -26,7 +24,7 @@ pub enum Offset {
     Now,
     /// `<lsn>_p<page>`: part of the first sync at a position.
     Within(Position, Box<PageToken>),
-    /// `<lsn>_0`: everything through a position. SSE clients write this form themselves.
+    /// `<lsn>_0`: everything through a position.
     Through(Position),
     /// An offset in the format of Electric's own server, which a client may have saved before it moved here.
     Foreign,
@@ -38,18 +36,6 @@ pub struct PageToken {
     pub order: u64,
     /// [Where the next page begins](crate::electric::page_start), [encrypted](crate::access::cipher).
     pub after: Vec<u8>,
-}
-
-/// It leaves out the parts of a seal that a new token or another page changes.
-pub fn hash(mut handle: Handle) -> u64 {
-    if let Some(seal) = &mut handle.seal {
-        seal.receipt = Receipt::default();
-        if seal.until != 0 {
-            (seal.until, seal.first_sync, seal.signature) = Default::default();
-        }
-    }
-    let hash = blake3::hash(handle::text(handle).as_bytes());
-    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"))
 }
 
 fn write_token(at: Position, token: &impl Serialize) -> String {

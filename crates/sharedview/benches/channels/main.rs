@@ -208,17 +208,18 @@ async fn client(
             "/v1/shape?table=tasks&where=owner=$1+AND+shape=$2&params[1]={owner}&params[2]={id}&replica=full"
         );
         let mut shape = entry(&mut socket, id, &url).await?;
-        cursor = shape["offset"].take().as_str().unwrap_or_default().split('_').take(1).collect();
+        cursor = shape["offset"].take().as_str().unwrap_or_default().to_owned();
         shapes.push(shape);
     }
-    let open =
-        |shapes: &[Value], more| json!({ "type": "open", "cursor": cursor, "shapes": shapes, "more": more });
+    let (position, check) = cursor.split_once('_').unwrap_or_default();
+    let check = check.parse::<u64>().ok();
+    let open = |shapes: &[Value], more| json!({ "type": "open", "cursor": position, "cursor_check": check, "shapes": shapes, "more": more });
     let opens = shapes.chunks(100).map(|shapes| open(shapes, true)).chain([open(&[], false)]);
     let opens: Vec<_> = opens.map(|open| open.to_string()).collect();
     match load.transport {
         Transport::Plain => {
             let [url, handle] = ["url", "handle"].map(|name| shapes[0][name].as_str().unwrap_or_default());
-            let line = format!("GET {url}&handle={handle}&offset={cursor}_0&live=true&live_sse=true");
+            let line = format!("GET {url}&handle={handle}&offset={cursor}&live=true&live_sse=true");
             socket.write_all(request(&line, "").as_bytes()).await?;
         }
         Transport::Post => {

@@ -114,7 +114,7 @@ async fn a_shape_keeps_its_paths_if_the_table_has_no_room_for_better_ones() -> R
         Ok(())
     };
     eventually("a revision", PATIENCE, is_revised).await?;
-    let offset = format!("{}_0", scene.commit(TOUCH).await?);
+    let offset = scene.offset_from(&query, scene.commit(TOUCH).await?).await?;
     let response = scene.ask("GET", &query, &[("handle", &old), ("offset", &offset)]).await?;
     assert_eq!((response.status().as_u16(), header(&response, "electric-handle")?), (200, old.clone()));
     assert_eq!(first_page(&scene, &query).await?.0, old);

@@ -112,9 +112,20 @@ impl<E: Processes> Scene<E> {
         sv_testbed::eventually(&format!("clients to hear of {sql}"), PATIENCE, heard).await
     }
 
+    /// An offset with its witness, at the position or later.
+    pub async fn offset_from(&self, query: &Query, position: u64) -> Result<String> {
+        let has_reached = || async {
+            let offset = header(&self.ask("GET", query, &[("offset", "now")]).await?, "electric-offset")?;
+            ensure!(offset.split('_').next().unwrap_or_default().parse::<u64>()? >= position, "not yet");
+            Ok(offset)
+        };
+        sv_testbed::eventually("an offset", PATIENCE, has_reached).await
+    }
+
     /// A handle of `visible_to(1)` is good for an offset after a new commit, and is given back unchanged.
     pub async fn assert_handle_stands(&self, handle: &str) -> Result<()> {
-        let offset = format!("{}_0", self.commit("UPDATE tasks SET title = title || '.'").await?);
+        let position = self.commit("UPDATE tasks SET title = title || '.'").await?;
+        let offset = self.offset_from(&visible_to(1), position).await?;
         let answered = || async {
             let response =
                 self.ask("GET", &visible_to(1), &[("handle", handle), ("offset", &offset)]).await?;

@@ -98,7 +98,8 @@ async fn a_label_at_the_end_of_the_enum_that_orders_a_window_is_no_refetch() -> 
     let query = Query::all("alerts").first(2, "urgency");
     let (handle, _) = scene.place(&query).await?;
     scene.commit("ALTER TYPE urgency ADD VALUE 'high'").await?;
-    let offset = format!("{}_0", scene.commit("INSERT INTO alerts VALUES (1, 'low')").await?);
+    let offset =
+        scene.offset_from(&query, scene.commit("INSERT INTO alerts VALUES (1, 'low')").await?).await?;
     let response = scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset)]).await?;
     assert!(response.status() == 200, "a label that moved no other made the window refetch");
     Ok(())
@@ -109,11 +110,10 @@ async fn changes_through(
     scene: &Scene,
     query: &Query,
     (handle, offset): (&str, &str),
-    position: impl std::fmt::Display,
+    position: u64,
 ) -> Result<Vec<String>> {
     let ask = async |offset| scene.ask("GET", query, &[("handle", handle), ("offset", offset)]).await;
-    let last = format!("{position}_0");
-    ask(&last).await?.error_for_status()?;
+    scene.offset_from(query, position).await?;
     let messages: Vec<Value> = serde_json::from_str(&ask(offset).await?.error_for_status()?.text().await?)?;
     let show = |it: &Value| {
         Some(format!("{} {}", it["headers"]["operation"].as_str()?, it["value"]["id"].as_str()?))

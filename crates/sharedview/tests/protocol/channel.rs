@@ -36,6 +36,7 @@ pub struct Channel {
 #[derive(Debug)]
 pub struct Checkpoint {
     pub position: u64,
+    pub check: Option<u64>,
     pub is_behind: bool,
     pub changes: BTreeMap<u64, Vec<Value>>,
 }
@@ -134,7 +135,12 @@ impl Channel {
                     assert!(last["headers"]["lsn"].as_str().unwrap().parse::<u64>().unwrap() <= position);
                     assert_eq!(last["headers"]["last"], true);
                 }
-                return Some(Checkpoint { position, is_behind: frame["behind"] == true, changes });
+                return Some(Checkpoint {
+                    check: frame["check"].as_u64(),
+                    position,
+                    is_behind: frame["behind"] == true,
+                    changes,
+                });
             }
             _ => panic!("{frame}"),
         }

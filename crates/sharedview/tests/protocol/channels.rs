@@ -162,8 +162,11 @@ async fn one_cursor_resumes_every_shape_after_a_restart() {
     let changed = channel.changes().await.position;
     // An idle channel's cursor moves on too.
     world.sql("CREATE TABLE other (id int); INSERT INTO other VALUES (1)").await;
-    let cursor = channel.until(|_, it| it.map(|it| it.position).filter(|position| *position > changed)).await;
-    opens.iter_mut().for_each(|open| open["cursor"] = cursor.to_string().into());
+    let Checkpoint { position: cursor, check, .. } =
+        channel.until(|_, it| it.filter(|it| it.position > changed)).await;
+    for open in &mut opens {
+        (open["cursor"], open["cursor_check"]) = (cursor.to_string().into(), check.into());
+    }
 
     let (stopped, code) = tokio::join!(world.engine.stop(), channel.close_code());
     assert_eq!((stopped.is_ok(), code), (true, 1013));
@@ -185,10 +188,10 @@ async fn one_cursor_resumes_every_shape_after_a_restart() {
 async fn a_long_resume_says_that_it_is_behind_until_it_has_every_change() {
     let flags = ["--insecure", "--channel-heartbeat", "1h", "--page-bytes", "200"];
     let mut world = World::new(SCHEMA, &flags).await;
-    let (mut shapes, mut cursor) = (Vec::new(), String::new());
+    let (mut shapes, mut offset) = (Vec::new(), Value::Null);
     for (id, url) in (0..).zip([PROJECTS, TASKS]) {
         shapes.push(entry(id, url, &world.client.get(&format!("{url}&offset=-1")).await));
-        cursor = shapes[id as usize]["offset"].take().as_str().unwrap().split('_').take(1).collect();
+        offset = shapes[id as usize]["offset"].take();
     }
     let mut witness = Channel::of(&world.client, Transport::WebSocket, None, &[PROJECTS]).await;
     for id in 10..110 {
@@ -199,7 +202,9 @@ async fn a_long_resume_says_that_it_is_behind_until_it_has_every_change() {
     drop(witness);
     world.engine.stop().await.unwrap();
     world.engine.restart().await.unwrap();
-    let open = json!({ "type": "open", "cursor": cursor, "shapes": shapes });
+    let (cursor, check) = offset.as_str().unwrap().split_once('_').unwrap();
+    let check: u64 = check.parse().unwrap();
+    let open = json!({ "type": "open", "cursor": cursor, "cursor_check": check, "shapes": shapes });
     let (mut channel, mut rows, mut behind) =
         (Channel::open(&world.client, Transport::Post, &[open]).await, 0, 0);
     let count = |_: &mut Channel, checkpoint: Option<Checkpoint>| {

@@ -109,6 +109,11 @@ impl Page {
         witness.parse::<u64>().ok().and(position.parse().ok())
     }
 
+    /// The witness in its offset, as a channel's `cursor_check`.
+    pub fn check(&self) -> Option<u64> {
+        self.header("electric-offset").split_once('_')?.1.parse().ok()
+    }
+
     #[track_caller]
     pub fn messages(&self) -> Vec<Value> {
         assert_eq!(self.status, 200, "{self:?}");

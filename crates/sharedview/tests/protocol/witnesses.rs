@@ -9,7 +9,7 @@ use sv_testbed::Scratch;
 
 use crate::channel::{Channel, Transport};
 use crate::client::{Events, Page};
-use crate::{TASKS, World, ids, many_tasks};
+use crate::{TASKS, World, ids, many_tasks, up_to_date};
 
 const SHAPE: &str = "table=tasks";
 const FLAGS: [&str; 3] = ["--insecure", "--page-bytes", "2000"];
@@ -22,25 +22,28 @@ struct Saved {
     /// That of the first page of a first sync.
     page_offset: String,
     checkpoint: Value,
-    /// That of an event stream which has opened there.
-    cursor: String,
+    /// That of an event stream's `up-to-date`.
+    events_offset: String,
 }
 
 impl Saved {
     /// Commits enough rows for several pages, and follows them in every way.
     async fn after_a_commit(world: &World, first_id: u32) -> Saved {
         let start = world.shape(&format!("{SHAPE}&offset=now")).await;
+        let mut stream = world.client.events(&format!("/v1/shape?{SHAPE}"), &start).await;
         world.sql(&many_tasks(first_id..=first_id + 29)).await;
+        let events_offset =
+            stream.changes().await.pop().unwrap()["headers"]["offset"].as_str().unwrap().to_owned();
         let polled = world.poll(SHAPE, &start).await;
         assert_eq!(ids(&polled.messages()).len(), 30);
+        assert_eq!(polled.messages()[30]["headers"]["offset"], polled.header("electric-offset"));
         let page_offset =
             world.shape(&format!("{SHAPE}&offset=-1")).await.header("electric-offset").to_owned();
         assert!(page_offset.contains("_p"), "{page_offset}");
         let events = world.client.events(&format!("/v1/shape?{SHAPE}"), &polled).await;
         assert_eq!(events.headers["electric-offset"], polled.header("electric-offset"));
         let [handle, offset] = ["electric-handle", "electric-offset"].map(|it| polled.header(it).to_owned());
-        let cursor = events.headers["electric-cursor"].to_str().unwrap().to_owned();
-        let mut saved = Saved { handle, offset, page_offset, checkpoint: Value::Null, cursor };
+        let mut saved = Saved { handle, offset, page_offset, checkpoint: Value::Null, events_offset };
         saved.checkpoint = saved.join(world).await;
         assert!(
             saved.checkpoint["check"].as_u64().is_some_and(|check| check < 1 << 53),
@@ -48,11 +51,6 @@ impl Saved {
             saved.checkpoint
         );
         saved
-    }
-
-    /// The offset that the client of an event stream makes up.
-    fn bare_offset(&self) -> String {
-        format!("{}_0", self.offset.split_once('_').unwrap().0)
     }
 
     async fn get(&self, world: &World, offset: &str, more: &str) -> Page {
@@ -93,10 +91,8 @@ impl Saved {
             None if frame["type"] == "checkpoint" => "served".to_owned(),
             reason => reason.unwrap_or_else(|| panic!("{frame}")).to_owned(),
         };
-        let (handle, bare, cursor) = (&self.handle, self.bare_offset(), &self.cursor);
-        let events = format!(
-            "/v1/shape?{SHAPE}&handle={handle}&offset={bare}&live=true&live_sse=true&cursor={cursor}"
-        );
+        let (handle, offset) = (&self.handle, &self.events_offset);
+        let events = format!("/v1/shape?{SHAPE}&handle={handle}&offset={offset}&live=true&live_sse=true");
         let events = world.client.open("GET", &events, "").await;
         [
             of_page(self.get(world, &self.offset, "").await),
@@ -123,6 +119,10 @@ async fn place_of_electrics_client(world: &World, id: u32) -> String {
 async fn position_after_a_change(events: &mut Events) -> String {
     while events.event().await.unwrap()["key"].is_null() {}
     events.event().await.unwrap()["headers"]["global_last_seen_lsn"].as_str().unwrap().to_owned()
+}
+
+fn bare(offset: &str) -> String {
+    format!("{}_0", offset.split_once('_').unwrap().0)
 }
 
 fn witness_in(offset: &str) -> &str {
@@ -160,8 +160,9 @@ async fn a_restore_that_only_clients_remember_is_noticed_by_their_witnesses() {
     world.sql(&many_tasks(1000..=3000)).await;
     world.sql("SELECT setval('sharedview.vouched', sharedview.head())").await;
     world.engine.restart().await.unwrap();
-    let bare = undone.get(&world, &undone.bare_offset(), "").await;
-    assert_eq!(bare.status, 200, "something else has shown the restore");
+    // Nothing else has shown the restore.
+    let refused = undone.get(&world, &bare(&undone.offset), "").await;
+    assert_eq!(refused.header("sharedview-refetch-reason"), "bare_offset");
     for _ in 0..2 {
         assert_eq!(undone.outcomes(&world).await, ["restored"; 6]);
         assert_eq!(before.outcomes(&world).await, ["served"; 6]);
@@ -190,25 +191,25 @@ async fn a_false_witness_is_refused_after_a_restart_and_a_true_one_is_not() {
     };
     (saved.offset, saved.page_offset) = (falsify(&saved.offset), falsify(&saved.page_offset));
     saved.checkpoint["check"] = json!(saved.checkpoint["check"].as_u64().unwrap() ^ 1);
-    saved.cursor = (saved.cursor.parse::<u128>().unwrap() ^ 1 << 32).to_string();
+    saved.events_offset = falsify(&saved.events_offset);
     assert_eq!(saved.outcomes(&world).await, ["restored"; 6]);
-
-    // A client that keeps its cursor is not refused again.
-    let cursor = format!("&cursor={}", saved.cursor);
-    let refused = saved.get(&world, &saved.bare_offset(), &cursor).await;
-    saved.handle = refused.header("electric-handle").to_owned();
-    assert_eq!((refused.status, saved.get(&world, &saved.bare_offset(), &cursor).await.status), (409, 200));
 }
 
-/// The last release gave bare offsets, a `check` of 16 bits, and cursors that had 15 of those.
 #[tokio::test]
-async fn what_a_client_has_saved_without_a_witness_is_served() {
+async fn a_resume_without_a_witness_refetches_once() {
     let world = World::new(TASKS, &FLAGS).await;
     let mut saved = Saved::after_a_commit(&world, 100).await;
-    world.sql(&many_tasks(200..=200)).await;
-    saved.offset = saved.bare_offset();
+    (saved.offset, saved.events_offset) = (bare(&saved.offset), bare(&saved.events_offset));
     saved.page_offset = saved.page_offset.replace(&format!("{}.", witness_in(&saved.page_offset)), "");
-    saved.checkpoint["check"] = json!(u16::MAX);
-    saved.cursor = (saved.cursor.parse::<u128>().unwrap() ^ 0xffff << 48).to_string();
-    assert_eq!(saved.outcomes(&world).await, ["served"; 6]);
+    saved.checkpoint["check"] = Value::Null;
+    assert_eq!(saved.outcomes(&world).await, ["bare_offset"; 6]);
+
+    saved.handle = saved.get(&world, &saved.offset, "").await.header("electric-handle").to_owned();
+    let mut page = saved.get(&world, "-1", "").await;
+    while up_to_date(&page.messages()).is_none() {
+        page = world.shape(&format!("{SHAPE}&{}", page.place())).await;
+        assert_eq!(page.status, 200, "{page:?}");
+    }
+    let offset = page.messages().pop().unwrap()["headers"]["offset"].take();
+    assert_eq!(saved.get(&world, offset.as_str().unwrap(), "").await.status, 200);
 }

@@ -303,7 +303,9 @@ impl Channel {
                         .breach(&format!("a checkpoint without a shape that was at the cursor: {text}"));
                 }
                 for shape in self.shapes.values_mut().filter(|shape| shape.is_member) {
-                    shape.client.reach_checkpoint(&std::mem::take(&mut shape.kept_aside), position);
+                    shape
+                        .client
+                        .reach_checkpoint(&std::mem::take(&mut shape.kept_aside), (position, frame.check));
                 }
                 (self.cursor, self.cursor_check) = (Some(position), frame.check);
             }

@@ -207,7 +207,7 @@ impl Client {
                 let after = self.offset.as_ref().and_then(|offset| offset.after.clone());
                 self.audience.lock().transcripts.page(handle, (position, witness), after, ids)?;
                 let whole = page.more.is_none();
-                let offset = Offset { handle, position, witness: self.keeps(witness), after: page.more };
+                let offset = Offset { handle, position, witness, after: page.more };
                 self.offset = Some(offset.clone());
                 if !whole {
                     return Ok(());
@@ -266,10 +266,6 @@ impl Client {
         Ok(())
     }
 
-    pub fn keeps(&self, witness: Option<Witness>) -> Option<Witness> {
-        witness.filter(|_| self.world.clients_keep_witnesses)
-    }
-
     /// A client cannot know which timeline it is on, but all of a response must be true of one of them.
     fn advance(
         &mut self,
@@ -285,7 +281,7 @@ impl Client {
         let mut verdicts = database.histories().map(|it| self.replay(it, from, events, (through, witness)));
         let newest = verdicts.next().expect("there is always one");
         self.rows = newest.or_else(|violation| verdicts.find_map(Result::ok).ok_or(violation))?;
-        let (witness, offset) = (self.keeps(witness), self.offset.as_mut().expect("just seen"));
+        let offset = self.offset.as_mut().expect("just seen");
         (offset.position, offset.witness) = (through, witness);
         counter!("simulation_events_checked").increment(events.len() as u64);
         Ok(())

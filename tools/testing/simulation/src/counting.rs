@@ -63,7 +63,7 @@ impl Client {
             match self.ask(1).1.next().await {
                 Some(Ok((handle, Response::Rows(position, witness, page)))) => {
                     pages.extend(page.rows);
-                    let offset = Offset { handle, position, witness: self.keeps(witness), after: page.more };
+                    let offset = Offset { handle, position, witness, after: page.more };
                     if self.offset.insert(offset).after.is_none() {
                         self.rows = self.rows_behind(&pages, position, witness)?;
                         self.report();

@@ -134,7 +134,7 @@ impl Run {
             }
             Fault::RestoreWithLog => self.restore_with_log(false),
             Fault::RestoreMemory
-                if self.world.clients_keep_witnesses && self.suffering.is_empty() && self.random.random() =>
+                if self.world.has_unseen_restores && self.suffering.is_empty() && self.random.random() =>
             {
                 self.restore_unseen()
             }

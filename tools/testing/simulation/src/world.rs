@@ -58,8 +58,8 @@ pub struct World {
     pub salvage: Mutex<Salvage>,
     /// How many more times a table's statistics may change. In half of the seeds they never do.
     pub revisions_left: Mutex<usize>,
-    /// In half of the seeds they do not, so that a restore must be noticed in some other way.
-    pub clients_keep_witnesses: bool,
+    /// Whether a restore may be one that only the clients' witnesses can show.
+    pub has_unseen_restores: bool,
     /// In a third of the seeds some clients include related rows.
     pub has_relations: bool,
     /// The file with which every node starts, if there is one, and the heartbeat of the channels that use it.
@@ -89,7 +89,7 @@ impl World {
             bus: Mutex::default(),
             salvage: Mutex::default(),
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
-            clients_keep_witnesses: seed % 4 >= 2,
+            has_unseen_restores: seed % 4 >= 2,
             has_relations: seed % 3 == 2,
             named_shapes: OnceLock::new(),
             zones: Mutex::new(Zones::new(seed)),

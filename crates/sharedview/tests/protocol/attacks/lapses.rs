@@ -239,8 +239,9 @@ async fn one_user_holds_few_large_net_changes_at_once() {
     };
     let begin = async |user, lifetime| {
         let first = member(user, lifetime).get("/v1/shapes/docs?offset=-1").await;
-        let (position, _) = first.header("electric-offset").split_once('_').unwrap();
-        format!("/v1/shapes/docs?handle={}&offset={position}_0", first.header("electric-handle"))
+        let (position, page) = first.header("electric-offset").split_once("_p").unwrap();
+        let (witness, _) = page.split_once('.').unwrap();
+        format!("/v1/shapes/docs?handle={}&offset={position}_{witness}", first.header("electric-handle"))
     };
     begin("early", 3600).await;
     let paths = [begin("greedy", LIFETIME).await, begin("other", LIFETIME).await];
@@ -446,13 +447,14 @@ async fn a_catch_up_by_post_keeps_its_progress_from_token_to_token() {
     let ends = write_history(&world).await;
     let shapes = json!([{ "id": 0, "url": path, "handle": first.header("electric-handle") }]);
     let (mut cursor, mut fruitless) = (first.synced_through().unwrap(), 0);
+    let mut check = first.check();
     loop {
         let token = token(get_current_timestamp(), 2);
-        let open = json!({ "type": "open", "token": token, "cursor": cursor.to_string(), "shapes": shapes });
+        let open = json!({ "type": "open", "token": token, "cursor": cursor.to_string(), "cursor_check": check, "shapes": shapes });
         let (mut channel, from) = (Channel::open(&world.client, Transport::Post, &[open]).await, cursor);
         while channel.ended.is_empty() {
             let Some(checkpoint) = channel.step().await else { continue };
-            cursor = checkpoint.position;
+            (cursor, check) = (checkpoint.position, checkpoint.check);
             if !checkpoint.changes.is_empty() {
                 return assert_eq!(checkpoint.rows(), [(0, vec![0])]);
             }

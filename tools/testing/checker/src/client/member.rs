@@ -33,10 +33,14 @@ impl Client {
         self.place.handle = Some(handle);
     }
 
-    pub(crate) fn reach_checkpoint(&mut self, changes: &[Box<RawValue>], position: Position) {
+    pub(crate) fn reach_checkpoint(
+        &mut self,
+        changes: &[Box<RawValue>],
+        (position, check): (Position, Option<u64>),
+    ) {
         let changes: String = changes.iter().flat_map(|message| [message.get(), ","]).collect();
         let headers = format!(r#"{{"control":"up-to-date","global_last_seen_lsn":"{position}"}}"#);
-        let place = Place { offset: format!("{position}_0"), ..self.place.clone() };
+        let place = Place { offset: format!("{position}_{}", check.unwrap_or(0)), ..self.place.clone() };
         self.deliver(format!(r#"[{changes}{{"headers":{headers}}}]"#), place, Some(position));
     }
 
