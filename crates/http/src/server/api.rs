@@ -37,7 +37,7 @@ const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, 
 /// The response headers that browser scripts may read. They are listed, because a browser ignores a wildcard
 /// when a proxy allows credentials.
 const EXPOSED: HeaderValue = HeaderValue::from_static(
-    "electric-handle,electric-offset,electric-schema,electric-cursor,electric-up-to-date,electric-snapshot,\
+    "electric-handle,electric-offset,electric-schema,electric-cursor,electric-up-to-date,\
      retry-after,sharedview-refetch-reason,sharedview-ticket",
 );
 /// A preflight's list of headers is echoed, unless it is longer than this.
