@@ -322,11 +322,10 @@ async fn a_restore_with_memory_is_noticed_by_the_time_that_it_undid() {
     assert!(!is_restore_with_memory_missed(seconds(61)).await);
 }
 
+/// No server has a trace of it, which is why a resume must bring a witness.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a client that saw the lost commit may resume")]
-async fn known_issue_a_restore_with_memory_is_missed_if_only_a_client_remembers_what_it_undid() {
-    let is_missed = is_restore_with_memory_missed(Duration::ZERO).await;
-    assert!(!is_missed, "a client that saw the lost commit may resume");
+async fn a_restore_with_memory_that_only_a_client_remembers_is_left_to_its_witness() {
+    assert!(is_restore_with_memory_missed(Duration::ZERO).await);
 }
 
 /// Writes to tables that are not synced move the position on, and carry no time. Here the leader was restored too.
