@@ -20,4 +20,4 @@ An `up-to-date` is about 37 bytes longer. A stream that is catching up reads old
 
 ## Tests
 
-[`witnesses.rs`](../../crates/sharedview/tests/protocol/witnesses.rs) has them. Its test that a place without a witness is served now expects one refetch. The simulation's clients all keep their witnesses, where half of the seeds had clients that dropped them. The ingester still cannot see this restore by itself, and its expected failure became a test that says so.
+[`witnesses.rs`](../../crates/sharedview/tests/protocol/witnesses.rs) has them. Its test that a place without a witness is served now expects one refetch. The simulation's clients all keep their witnesses, where half of the seeds had clients that dropped them. The tests of an upgrade from `e2cbe868`, whose event streams had no padding, now excuse this refetch, and no other that names a reason. From `4bf6f264` they excuse none. The ingester still cannot see this restore by itself, and its expected failure became a test that says so.

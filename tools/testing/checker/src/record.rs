@@ -126,6 +126,8 @@ pub enum Refetches {
     Using(Vec<(String, String)>),
     /// Those that were served after it began, and so may have seen what it undid.
     Served,
+    /// Those that an earlier release gave an offset with no witness.
+    BareOffset,
     /// Those of the named shapes that have a [`Query::REVISION`]. In this disturbance that rose by one.
     Revised,
     /// Everybody, because the engine could not continue its log.

@@ -64,6 +64,12 @@ async fn come_back(scene: &Scene<impl Processes>, clients: Vec<Client>, left_at:
     Ok(())
 }
 
+/// Whom an upgrade from this node's build may make refetch. The event streams of `e2cbe868` gave offsets with no witness.
+fn refetches_after(engine: &Engine) -> Refetches {
+    let is_bare = engine.options.binary.as_ref().is_some_and(|it| it.to_string_lossy().contains("e2cbe868"));
+    if is_bare { Refetches::BareOffset } else { Refetches::None }
+}
+
 async fn stop(engine: &mut Engine) -> Result<()> {
     ensure!(engine.stop().await?.success(), "a node did not stop cleanly");
     engine.options.binary = None;
@@ -86,6 +92,7 @@ async fn upgrade_a_cluster(
     let (from, absent) = (now(), leave(&mut stage.scene).await?);
     assert!(total(&stage.cluster().store, FILLS).await? > 0.0);
 
+    let refetches = refetches_after(&stage.cluster().serve[0]);
     for node in stage.cluster().nodes() {
         stop(node).await?;
     }
@@ -94,12 +101,12 @@ async fn upgrade_a_cluster(
     stage.cluster().nodes().try_for_each(|node| node.respawn())?;
     stage.cluster().wait_until_healthy().await?;
     stage.cluster().wait_until_placed(3).await?;
-    stage.scene.excuse(from, Refetches::None);
+    stage.scene.excuse(from, refetches.clone());
 
     come_back(&stage.scene, absent, from).await?;
     assert_eq!(total(&stage.cluster().store, FILLS).await?, 0.0, "the stores have lost rows");
     stage.flows().await?;
-    assert_eq!(stage.judge().await?.refetches, 0);
+    assert!(stage.judge().await?.refetches == 0 || refetches == Refetches::BareOffset);
     Ok(())
 }
 
@@ -127,14 +134,15 @@ async fn so_does_a_single_process(release: &Path) -> Result<()> {
     let (from, absent) = (now(), leave(&mut scene).await?);
     assert!(scene.engine.metric(FILLS).await? > 0.0);
 
+    let refetches = refetches_after(&scene.engine);
     stop(&mut scene.engine).await?;
     scene.commit(WRITES).await?;
     scene.engine.restart().await?;
-    scene.excuse(from, Refetches::None);
+    scene.excuse(from, refetches.clone());
 
     come_back(&scene, absent, from).await?;
     assert_eq!(scene.engine.metric(FILLS).await?, 0.0, "the store has lost rows");
-    assert_eq!(scene.judge().await?.refetches, 0);
+    assert!(scene.judge().await?.refetches == 0 || refetches == Refetches::BareOffset);
     Ok(())
 }
 

@@ -87,7 +87,7 @@ impl Case<'_> {
             Refetches::Using(columns) => columns.iter().any(|(table, column)| self.query.uses(table, column)),
             Refetches::Revised => self.query.is_revised(),
             Refetches::Served => disturbance.from <= place.heard_at,
-            Refetches::Epoch | Refetches::Retention | Refetches::All => true,
+            Refetches::Epoch | Refetches::Retention | Refetches::BareOffset | Refetches::All => true,
         }
     }
 }
@@ -98,6 +98,7 @@ fn can_give(refetches: &Refetches, reason: &str) -> bool {
         Refetches::Reading(_) | Refetches::Using(_) => OF_A_MIGRATION.contains(&reason),
         Refetches::Served | Refetches::Epoch => OF_A_RESTORE.contains(&reason),
         Refetches::Revised => OF_A_REVISION.contains(&reason),
+        Refetches::BareOffset => reason == "bare_offset",
         Refetches::Retention => reason == "retention",
         Refetches::All => true,
     }
