@@ -23,6 +23,7 @@ Models' reviews of `e2cbe868` wrote 166 failing scripts, and [three more searche
 
 - [A confirmed write was applied again months later](confirmed-write-is-applied-again-months-later.md): `admitted/confirmed-write-is-applied-again-months-later`
 - [An event stream kept a row that a restore undid](event-stream-keeps-a-row-that-a-restore-undid.md): `admitted/event-stream-keeps-a-row-that-a-restore-undid`
+- [A bare offset kept what a restore undid](bare-offset-keeps-what-a-restore-undid.md)
 - [Filters ignored the database's time zone](filters-ignore-the-databases-time-zone.md): `admitted/filters-ignore-the-databases-time-zone`
 - [The former organization stayed live if `token` was asynchronous](former-organization-stays-live-with-an-async-token.md): `admitted/former-organization-stays-live-with-an-async-token`
 - [A large commit outlasted every token](large-commit-outlasts-every-token.md): `admitted/large-commit-outlasts-every-token`

@@ -113,8 +113,7 @@ So every offset and checkpoint carries a *witness*, which is a 53-bit hash of th
 
 ### What it cannot notice
 
-Some clients bring no witness. Electric's client makes up its own offsets in SSE mode, and so does any program that resumes from `<lsn>_0`. The offset that comes with [a subset](subsets.md) has none either.
-An SSE stream's cursor has the witness from when the stream opened. That shows a restore if the stream opened after the snapshot, and the node has that witness at hand.
+Each `up-to-date` has an offset with its witness, and Electric's client gets it [as padding](../bugs/event-stream-keeps-a-row-that-a-restore-undid.md). A resume that brings none [refetches](../bugs/bare-offset-keeps-what-a-restore-undid.md).
 
 For such a client, the engine misses a restore if all three of these are true:
 
