@@ -265,6 +265,16 @@ impl Engine {
         Some(request)
     }
 
+    /// The digests of the [clients' comparisons with the time](sv_query::Plan::clients_times) whose rows a read is for.
+    pub fn clients_times_of(&self, read: ReadId) -> Vec<sv_query::Digest> {
+        let Some(Read { task, request, .. }) = self.workers.get(read.worker()).reads.get(read) else {
+            return Vec::new();
+        };
+        let times = self.shared().plans.find(task.plan).into_iter().flat_map(|it| it.plan.clients_times());
+        let is_read = |arrangement| request.groups.iter().any(|group| group.arrangement == arrangement);
+        times.filter(|(arrangement, _)| is_read(*arrangement)).map(|(_, digest)| digest).collect()
+    }
+
     /// The only columns that a read needs, if it is a catch-up's read of changes and its plan has no use for the others.
     pub fn columns_for(&self, read: ReadId) -> Option<Arc<[Slot]>> {
         let Read { task, request, .. } = self.workers.get(read.worker()).reads.get(read)?;

@@ -138,6 +138,19 @@ impl Admission {
         Ok((handle, leap))
     }
 
+    /// A filter in which the client compares the time goes on reading at every tick, so its user pays for as long as it lasts.
+    async fn charge_time_filter(&self, shape: &Shape, grant: &Grant) -> Result<(), Problem> {
+        match self.serve.subscribe(shape).await {
+            Ok(it) if it.plan().has_clients_time() => {
+                _ = grant.time_filter.set(grant.user.hold_time_filter(&it)?)
+            }
+            Err(refusal @ Refusal::Unavailable(_)) => return Err(refusal.into()),
+            // Admission gives any other refusal, in the form that the client's place calls for.
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// Holds a request to its user's budget for reading the source. A page is read under the meter that this
     /// returns. A request for changes may wait for hours, so the views that it needs are loaded here beforehand.
     pub async fn meter(
@@ -146,14 +159,19 @@ impl Admission {
         offset: Offset,
         grant: &Grant,
     ) -> Result<Option<Arc<Meter>>, Problem> {
-        let (Some(id), user) = (grant.metered, &grant.user) else { return Ok(None) };
-        match offset {
-            Offset::Start | Offset::Within(..) => {
-                return Ok(Some(Arc::new(user.begin_metered_read(id).await?)));
-            }
-            Offset::Through(_) if !user.has_hydrated(id) => {}
-            _ => return Ok(None),
+        let (user, is_page) = (&grant.user, matches!(offset, Offset::Start | Offset::Within(..)));
+        let meter = match grant.metered {
+            Some(id) if is_page => Some(Arc::new(user.begin_metered_read(id).await?)),
+            _ => None,
+        };
+        if grant.metered.is_some() || !shape.relations.is_empty() {
+            self.charge_time_filter(shape, grant).await?;
         }
+        let Some(id) =
+            grant.metered.filter(|id| matches!(offset, Offset::Through(_)) && !user.has_hydrated(*id))
+        else {
+            return Ok(meter);
+        };
         // It is admitted as a new client, so that any other access paths are tried under the meter too.
         let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
         let meter = match user.begin_metered_read(id).await {

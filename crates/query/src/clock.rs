@@ -8,13 +8,13 @@ use std::ops::RangeInclusive;
 
 use serde::Serialize;
 use sv_expr::{Comparison, Evaluator, Expr, Function, Op};
-use sv_model::{Axis, Clock, Grid, Group, Key, KeyForm, KeySpec, Row, Slot, Table};
+use sv_model::{ArrangementId, Axis, Clock, Grid, Group, Key, KeyForm, KeySpec, Row, Slot, Table};
 
 use crate::parse::Checked;
 use crate::value::arithmetic::Arithmetic;
 use crate::value::time::{self, DAY, Field, SECOND};
 use crate::value::{Allowance, Ty, Value};
-use crate::{Index, Origin, Plan, Select, SelectId};
+use crate::{Digest, Index, Origin, Plan, Select, SelectId};
 
 const HOUR: i128 = 3600 * SECOND;
 const MAX_CONDITIONS: usize = 16;
@@ -138,6 +138,18 @@ impl Plan {
         clock_among(&self.selects, select)
     }
 
+    /// The comparisons with `now()` that the user of a named shape has a part in, here and in the relations. Each is given as
+    /// the arrangement in which its ticks read everybody's rows, and a digest. An edge's plan has none.
+    pub fn clients_times(&self) -> Vec<(ArrangementId, Digest)> {
+        let own = self.selects.get(Plan::OUTER).into_iter().flat_map(clients_times);
+        own.chain(self.relations.iter().flat_map(|it| it.plan.clients_times())).collect()
+    }
+
+    /// Whether it has any of those, which an edge's plan knows too.
+    pub fn has_clients_time(&self) -> bool {
+        self.is_timed_by_client || self.relations.iter().any(|it| it.plan.has_clients_time())
+    }
+
     /// A client can choose any number of moments, and the source must not scan the table for each.
     pub(crate) fn check_clients_times(&self) -> Checked<()> {
         let of_client = self.selects[Plan::OUTER].timed.iter().filter(|it| it.is_clients);
@@ -150,6 +162,11 @@ impl Plan {
             None => Ok(()),
         }
     }
+}
+
+pub(crate) fn clients_times(select: &Select) -> impl Iterator<Item = (ArrangementId, Digest)> {
+    let of_client = select.timed.iter().filter(|it| it.is_clients);
+    of_client.filter_map(|it| Some((it.column()?.index.arrangement, crate::digest(it))))
 }
 
 pub(crate) fn clock_among(selects: &[Select], parent: SelectId) -> Option<SelectId> {

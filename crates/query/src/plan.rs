@@ -52,6 +52,8 @@ pub struct Plan {
     pub charge: Charge,
     /// The related rows that it includes. The digests, `since` and all that is said of the catalog cover them too.
     pub relations: Vec<RelationPlan>,
+    /// Whether [`Plan::has_clients_time`] holds without the relations.
+    pub(crate) is_timed_by_client: bool,
     pub(crate) dependencies: Dependencies,
 }
 
@@ -77,6 +79,7 @@ impl Plan {
             format: _,
             table: _,
             tables: _,
+            is_timed_by_client: _,
             dependencies: _,
         } = self;
         *aggregate == other.aggregate

@@ -131,6 +131,7 @@ pub fn plan(
     if !labels.is_empty() {
         digest = crate::digest(&(digest, labels));
     }
+    let is_timed_by_client = crate::clock::clients_times(&selects[Plan::OUTER]).next().is_some();
     Ok((
         Plan {
             digest,
@@ -143,6 +144,7 @@ pub fn plan(
             window,
             aggregate: None,
             replica,
+            is_timed_by_client,
             selects,
             tables,
             uses_collation_report,

@@ -62,6 +62,8 @@ pub(crate) struct Shared {
     pub was_used: AtomicBool,
     /// How much the source has read on its behalf, since that was last taken.
     pub source_bytes: AtomicU64,
+    /// Who pays for its ticks, as `Subscription::pay_for_ticks` has arranged.
+    pub payer: Mutex<Option<sv_ports::Tab>>,
     pub rows_weight: Mutex<RowsWeight>,
     /// It is set once a client has stayed connected.
     pub shape: OnceLock<KeptShape>,
@@ -135,6 +137,7 @@ impl Shared {
             clients,
             was_used,
             source_bytes,
+            payer: Mutex::default(),
             rows_weight,
             shape: OnceLock::new(),
             named: OnceLock::new(),

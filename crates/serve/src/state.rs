@@ -68,6 +68,8 @@ pub(crate) struct State {
     awaits: Awaits,
     /// Those of the requests that are charged for their reads.
     tabs: BTreeMap<(SubscriptionId, RequestId), Tab>,
+    /// The subscriptions that pay for the ticks of each of the clients' comparisons with the time.
+    payers: BTreeMap<Digest, std::collections::BTreeSet<SubscriptionId>>,
     pub delays: Delays,
     pub scans: ScanCosts,
     pub plan_times: PlanTimes,
@@ -116,6 +118,7 @@ impl State {
             last_request,
             awaits: Awaits::default(),
             tabs: BTreeMap::new(),
+            payers: BTreeMap::new(),
             delays,
             scans: ScanCosts::default(),
             plan_times: PlanTimes::default(),
@@ -199,6 +202,7 @@ impl State {
     }
 
     fn forget(&mut self, id: SubscriptionId) {
+        self.forget_payer(id);
         self.subscriptions.remove(id).expect("it ends once");
         self.scans.remove(&self.scanned_tables.remove(&id).unwrap_or_default());
     }

@@ -126,6 +126,15 @@ impl Subscription {
         self.0.tab = Some(tab);
     }
 
+    /// Has the tab charged for the subscription's share of what the source reads for [its client's comparisons with the
+    /// time](Plan::clients_times), until it ends or is given another tab.
+    pub fn pay_for_ticks(&self, tab: &Tab) {
+        let former = self.0.shared.payer.lock().replace(tab.clone());
+        if former.is_none_or(|former| !former.is(tab)) {
+            self.0.shared.request(Request::NewPayer);
+        }
+    }
+
     /// Has [`Subscription::first_sync`] take its time from this user's share of the engine. Any hash of the user will do.
     pub fn act_for(&mut self, user: u32) {
         self.0.user = user;

@@ -1,8 +1,8 @@
 //! Limits what one user, as named by a token's `sub`, may use on one node.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, Weak};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -31,6 +31,9 @@ const CONNECTIONS: usize = 200;
 const FILTER_SHARE: usize = 32;
 /// But it is always enough for a thousand short filters.
 const LEAST_FILTER_BYTES: usize = 8 << 20;
+/// A plan in which a client compares the time reads and holds a page at every tick, which no write has caused. Each counts as
+/// this part of `filter_bytes_per_user`, which by default is a page.
+const TIME_FILTER_SHARE: usize = 64;
 /// What looking a row up by a unique key is charged, whether or not there is one.
 const LOOKUP_BYTES: u64 = 1024;
 /// How long a request that is over a limit waits for another to finish closing.
@@ -222,6 +225,8 @@ pub struct User {
     metered_reads: Arc<Semaphore>,
     limits: Limits,
     recent: Mutex<Recent>,
+    /// It is charged what the source reads for the ticks of the user's time filters.
+    ticks: OnceLock<Tab>,
 }
 
 struct Recent {
@@ -229,6 +234,8 @@ struct Recent {
     filters: Vec<HeldFilter>,
     /// A leaky bucket: the time at which all that the source has read for the user will have drained away.
     source_drained_at: Instant,
+    /// The same for the part of it that was read for ticks.
+    ticks_drained_at: Instant,
     /// The [`Account`]s to which a fill may still be charged. Each holds a deposit.
     open_accounts: usize,
 }
@@ -270,10 +277,12 @@ impl User {
             requests: RequestLimit::new(limits.requests()),
             metered_reads: Arc::new(Semaphore::new(METERED_READS)),
             limits,
+            ticks: OnceLock::new(),
             recent: Mutex::new(Recent {
                 shapes: Vec::new(),
                 filters: Vec::new(),
                 source_drained_at: now,
+                ticks_drained_at: now,
                 open_accounts: 0,
             }),
         }
@@ -322,7 +331,7 @@ impl User {
         if place == filters.len() {
             let taken: usize = filters.iter().map(|it| it.bytes).sum();
             if self.limits.filter_bytes_per_user.is_some_and(|most| taken >= most) {
-                return Err(too_many("long filters from this user (filter_bytes_per_user)"));
+                return Err(too_many("long filters or time filters from this user (filter_bytes_per_user)"));
             }
             filters.push(HeldFilter { id, bytes: bytes(), requests: Weak::new(), used: now });
         }
@@ -330,6 +339,39 @@ impl User {
         let hold = held.requests.upgrade().unwrap_or_else(|| Arc::new(FilterHold(self.clone(), id)));
         held.requests = Arc::downgrade(&hold);
         Ok(hold)
+    }
+
+    /// Makes the user pay for a subscription in which they compare the time. Queries that differ only in their other
+    /// constants have one plan, and so count once.
+    pub fn hold_time_filter(
+        self: &Arc<Self>,
+        subscription: &Subscription,
+    ) -> Result<Arc<FilterHold>, Problem> {
+        let new = || {
+            let user = Arc::downgrade(self);
+            Tab::new(move |bytes| user.upgrade().into_iter().for_each(|user| user.charge_ticks(bytes)))
+        };
+        self.check_ticks()?;
+        let plan = ShapeId(BuildHasherDefault::<DefaultHasher>::new().hash_one(subscription.plan().digest));
+        let hold =
+            self.hold_filter(plan, || self.limits.filter_bytes_per_user.unwrap_or(0) / TIME_FILTER_SHARE)?;
+        subscription.pay_for_ticks(self.ticks.get_or_init(new));
+        Ok(hold)
+    }
+
+    fn charge_ticks(&self, bytes: u64) {
+        let budgets = bytes as f64 / self.limits.source_bytes_per_user.as_u64().max(1) as f64;
+        let mut recent = self.recent.lock();
+        recent.charge(budgets);
+        recent.ticks_drained_at = drained_after(recent.ticks_drained_at, budgets);
+    }
+
+    /// Fails if the user's time filters have spent the budget by themselves, and so must end.
+    pub fn check_ticks(&self) -> Result<(), Problem> {
+        match self.recent.lock().ticks_drained_at > Instant::now() + WINDOW {
+            true => Err(too_many("rows read from the database for this user's time filters")),
+            false => Ok(()),
+        }
     }
 
     pub fn has_hydrated(&self, id: ShapeId) -> bool {
@@ -367,9 +409,13 @@ impl Recent {
     }
 
     fn charge(&mut self, budgets: f64) {
-        let debt = WINDOW.mul_f64(budgets.min(MAX_BUDGETS_PER_READ));
-        self.source_drained_at = self.source_drained_at.max(Instant::now()) + debt;
+        self.source_drained_at = drained_after(self.source_drained_at, budgets);
     }
+}
+
+/// When a leaky bucket will be empty, once so many budgets have been added to it.
+fn drained_after(drained_at: Instant, budgets: f64) -> Instant {
+    drained_at.max(Instant::now()) + WINDOW.mul_f64(budgets.min(MAX_BUDGETS_PER_READ))
 }
 
 impl Drop for Meter {

@@ -2,7 +2,7 @@
 //! shapes that the operator has named, with the values that its claims give them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use base64::Engine;
@@ -55,6 +55,15 @@ pub struct Grant {
     permits: SmallVec<[OwnedSemaphorePermit; 2]>,
     counted: Option<CountedClient>,
     filter: Option<Arc<FilterHold>>,
+    /// It is set once the shape's plan has turned out to have a time filter of the client's.
+    pub time_filter: OnceLock<Arc<FilterHold>>,
+}
+
+impl Grant {
+    /// Fails if a stream that has begun must end, because its ticks cost too much.
+    pub fn check_ticks(&self) -> Result<(), Problem> {
+        if self.time_filter.get().is_some() { self.user.check_ticks() } else { Ok(()) }
+    }
 }
 
 impl Access {
@@ -178,7 +187,17 @@ impl Access {
         let has_filter = shape.narrowing.as_ref().is_some_and(|it| it.filter.is_some());
         let metered =
             (has_filter || shape.origins.values().any(|origin| *origin == Origin::Client)).then_some(id);
-        Ok(Grant { expiry, holder, user, shape: id, metered, permits, counted: None, filter: None })
+        Ok(Grant {
+            expiry,
+            holder,
+            user,
+            shape: id,
+            metered,
+            permits,
+            counted: None,
+            filter: None,
+            time_filter: OnceLock::new(),
+        })
     }
 }
 

@@ -115,6 +115,11 @@ impl Member {
         self.grant.is_none() && self.holder.is_some()
     }
 
+    /// [`Grant::check_ticks`].
+    pub fn check_ticks(&self) -> Result<(), Problem> {
+        self.grant.as_ref().map_or(Ok(()), |grant| grant.check_ticks())
+    }
+
     pub fn is_named(&self) -> bool {
         self.named_url.is_some()
     }
@@ -122,14 +127,17 @@ impl Member {
     /// Authorises the shape with another token. If that makes it another shape or another user's, that is returned instead.
     pub async fn renew(&mut self, caller: &Caller, token: &str) -> Result<Option<Member>, Problem> {
         // The old grant goes first, so that a user who is at the limit on requests can still renew.
-        if self.grant.take().is_none() {
+        let Some(time_filter) = self.grant.take().map(|grant| grant.time_filter.get().cloned()) else {
             return Ok(None);
-        }
+        };
         let renewed =
             Member::authorize(&self.admission, caller, self.named_url.as_deref(), Some(token)).await?;
         let stream = |it: &Member| (it.shape(), it.holder.map(|holder| holder.during(None)));
         if stream(&renewed) != stream(self) {
             return Ok(Some(renewed));
+        }
+        if let Some((grant, hold)) = renewed.grant.as_ref().zip(time_filter) {
+            _ = grant.time_filter.set(hold);
         }
         (self.grant, self.holder) = (renewed.grant, renewed.holder);
         Ok(None)

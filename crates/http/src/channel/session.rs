@@ -299,6 +299,12 @@ impl Session {
         self.reviewed_at = now;
         let consented = self.channel.shapes().filter(|(_, member)| member.has_consent());
         Vec::from_iter(consented.map(|(id, _)| id)).into_iter().for_each(|id| self.channel.prolong(id));
+        let overdrawn =
+            self.channel.shapes().filter_map(|(id, member)| Some((id, member.check_ticks().err()?)));
+        for (id, problem) in Vec::from_iter(overdrawn) {
+            self.end(id, problem);
+            self.update_deadline();
+        }
     }
 
     /// A client by POST cannot renew a token, and would begin a transaction or a catch-up again with each new one.

@@ -39,6 +39,9 @@ use crate::transport::problem::Problem;
 const HELD_UP: Refusal =
     Refusal::Unavailable("this shape's changes are held up, as by a locked table or a backlog");
 
+/// An event stream whose client compares the time ends after this long, so that its next request meets the user's budget.
+const TIME_FILTER_STREAM: Duration = Duration::from_secs(30);
+
 pub struct Shapes {
     pub serve: Serve,
     pub admission: Arc<Admission>,
@@ -76,7 +79,7 @@ impl Shapes {
             return Box::pin(self.grow((shape, limit), continuation, grant)).await;
         }
         let meter = match grant {
-            Some(grant) if grant.metered.is_some() => {
+            Some(grant) if grant.metered.is_some() || !shape.relations.is_empty() => {
                 Box::pin(self.admission.meter(shape, continuation.offset.clone(), grant)).await?
             }
             _ => None,
@@ -298,6 +301,9 @@ impl Shapes {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
             // status.
             let first = feed.next().await?;
+            let has_time_filter = grant.is_some_and(|grant| grant.time_filter.get().is_some());
+            let expiry = expiry
+                .map(|at| if has_time_filter { at.min(Instant::now() + TIME_FILTER_STREAM) } else { at });
             let framer = Framer::new(subscription.plan(), Format::Events).speaking(dialect);
             let body = Body::Pieces(events(
                 (self.serve.clone(), handle, expired_handle),

@@ -43,6 +43,12 @@ impl Edge {
                         );
                     });
                 }
+                Request::NewPayer => {
+                    let (edge, tab) = (self.clone(), shared.payer.lock().clone());
+                    tasks.spawn(async move {
+                        _ = edge.ask(&shared, Priority::Resume, tab, Call::PayForTicks).await
+                    });
+                }
                 Request::Hydrate { tab, reply } => {
                     let (edge, empty) =
                         (self.clone(), (Arc::default(), Progress::Through(self.front.frontier())));

@@ -26,7 +26,10 @@ pub(super) async fn reply(serve: &Serve, session: &Mutex<Session>, call: Call, t
     let (mut has_unreadable_group, mut source_bytes) = (false, 0);
     let is_note = matches!(call, Call::Notes(_));
     let outcome = match call {
-        Call::FirstSync { key, .. } | Call::CatchUp { key, .. } | Call::Hydrate(key) => {
+        Call::FirstSync { key, .. }
+        | Call::CatchUp { key, .. }
+        | Call::Hydrate(key)
+        | Call::PayForTicks(key) => {
             let Some(mut client) = session.lock().find(key) else { return Reply::NoSession };
             client.tab = tab;
             if let Call::FirstSync { user, .. } = call {
@@ -103,6 +106,10 @@ async fn answer_for(client: &Client, call: Call) -> Result<Answer, Refusal> {
         Call::CatchUp { from, earlier_pages, .. } => {
             let (events, reached) = catch_up(client, from.into(), earlier_pages).await?;
             Ok(Answer::Events(EventWriter::alone(&events), reached.into()))
+        }
+        Call::PayForTicks(_) => {
+            client.tab.iter().for_each(|tab| Subscription::new(client.clone()).pay_for_ticks(tab));
+            Ok(Answer::Nothing)
         }
         _ => Subscription::new(client.clone()).hydrate().await.map(|()| Answer::Nothing),
     }

@@ -70,6 +70,7 @@ impl State {
         let (frontier, mut is_allowed) = (self.engine.mark().frontier(), shared.is_open());
         let (asker, tab, input) = match up {
             Request::Await(wanted) => return self.awaits.push(subscription, wanted),
+            Request::NewPayer => return self.note_payer(&shared),
             Request::FirstSync(wanted, reply) => {
                 let PageWanted { tab, user, at, after } = *wanted;
                 if after.is_none() {

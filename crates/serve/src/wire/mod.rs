@@ -134,6 +134,8 @@ pub(crate) enum Call {
         earlier_pages: u32,
     },
     Hydrate(Key),
+    /// The node keeps the call's tab.
+    PayForTicks(Key),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -16,6 +16,7 @@ mod skew;
 mod slips;
 mod slow_readers;
 mod smuggling;
+mod time_filters;
 mod tokens;
 
 use std::sync::{Arc, Mutex};

@@ -22,6 +22,7 @@ fn clients_cannot_tell_an_edge_from_a_single_process() {
         "snapshots",
         "newcomers",
         "tokens",
+        "time_filters",
         "narrowing",
         "opening",
         "hoarding",

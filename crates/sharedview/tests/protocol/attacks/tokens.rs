@@ -113,27 +113,6 @@ async fn a_user_can_make_the_source_read_only_so_much() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the rows near the time were not charged")]
-async fn known_issue_a_clients_time_filter_reads_beyond_its_budget() {
-    let shapes = "limits = { source_bytes_per_user = '100KB' }
-        shapes.cards = { table = 'cards', where = 'project = $1', params = [{ claim = 'sub' }] }";
-    let due = format!(
-        "{TENANTS}; ALTER TABLE cards ADD due timestamptz DEFAULT now() + '20s'; CREATE INDEX ON cards (due)"
-    );
-    let (world, _) = world_with(shapes, &due, &["--jwt-secret", KEY]).await;
-    let me = user(&world, json!({}));
-    let path = "/v1/shapes/cards?where=due%3Enow()";
-    let _following = me.events(path, &me.get(&format!("{path}&offset=-1")).await).await;
-    let has_read_more = async || {
-        ensure!(world.engine.metric("sharedview_store_resident_bytes").await? > 1e6);
-        Ok(())
-    };
-    eventually("everybody's rows to be read", PATIENCE, has_read_more).await.unwrap();
-    let next = me.get("/v1/shapes/cards?where=label=1&offset=-1").await;
-    assert!(next.status != 200, "the rows near the time were not charged");
-}
-
 const BOUNDED: &str = r#"
     limits = { max_offset_age = "8s" }
     [shapes.cards]
