@@ -410,7 +410,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [TanStack DB was ready and empty before it failed](tanstack-is-ready-and-empty-before-it-fails.md)
 - [The test of a new child raced the monitor](test-of-a-new-child-raced-the-monitor.md)
 - [A text in a handler's statement was taken for a local setting](text-is-taken-for-a-local-setting.md)
-- [A client's time filter reads beyond its budget](time-filter-reads-beyond-its-budget.md)
+- [A client's time filter read beyond its budget](time-filter-reads-beyond-its-budget.md), and [hundreds exhausted memory](one-users-time-filters-exhaust-memory.md)
 - [A time filter scanned its table despite `--refuse-scans`](time-filter-scans-despite-refuse-scans.md)
 - [A token with a time in it kept a slow query from loading](token-with-a-time-in-it-starves-a-slow-query.md)
 - [Two expired tokens ended a long first sync](two-expiries-end-a-first-sync.md)
@@ -432,7 +432,6 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 ## Tried, and only eased or without success
 
 - [`clock/rows-that-came-due-make-a-resume-slow`](../../tests/known-issues/clock/rows-that-came-due-make-a-resume-slow.mjs) ([notes](rows-that-came-due-make-a-resume-slow.md)). It passed once, narrowly.
-- [`clock/one-users-time-filters-exhaust-memory`](../../tests/known-issues/clock/one-users-time-filters-exhaust-memory.mjs) ([notes](one-users-time-filters-exhaust-memory.md))
 - [`related/hidden-related-rows-put-the-node-out-of-service`](../../tests/known-issues/related/hidden-related-rows-put-the-node-out-of-service.mjs) ([notes](hidden-related-rows-put-the-node-out-of-service.md))
 - [`operator/dump-without-the-engines-schema-does-not-restore`](../../tests/known-issues/operator/dump-without-the-engines-schema-does-not-restore.mjs) ([notes](dump-without-the-engines-schema-does-not-restore.md))
 - [`clients/await-txid-confirms-everything-after-a-wraparound`](../../tests/known-issues/clients/await-txid-confirms-everything-after-a-wraparound.mjs) ([notes](await-txid-confirms-everything-after-a-wraparound.md)). A build that passes it breaks plain use.

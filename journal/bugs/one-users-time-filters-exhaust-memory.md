@@ -1,4 +1,4 @@
-# One user's time filters exhausted memory (open)
+# One user's time filters exhausted memory
 
 ## How it showed
 
@@ -18,14 +18,19 @@ All plans together have at most 128 pages under way for ticks, and take turns at
 
 With over 128 such plans, one's tick may wait for the others' pages.
 
-## What is left
+## What that left
 
-The script still fails. With a debug build on busy cores the node grew by 388 MiB and passed every health check, but refused 13 of 171 queries of other users.
-Each plan still reads a whole bucket where it needs a second's rows, and no user is charged for that. A read that has met a locked table gives up its place, and is outside the bound.
+The script still failed. With a debug build on busy cores the node grew by 388 MiB and passed every health check, but refused 13 of 171 queries of other users.
+
+## The second fix
+
+Each plan in which a client compares the time counts as a 64th of its user's `filter_bytes_per_user`, and [its reads are charged](time-filter-reads-beyond-its-budget.md). It is a share and not a size, since the default limit grows with the node's memory, and the work of a tick does not shrink. Queries that differ only in other constants have one plan, so a search box beside a time filter counts once.
+
+Each plan still reads a whole bucket from the store where it needs a second's rows. A read that has met a locked table gives up its place, and is outside the bound on pages.
 
 ## Test
 
-`the_reads_of_many_time_filters_are_bounded_for_the_node_and_do_not_pile_up_with_the_ticks` in the engine's `ticks.rs`.
+`the_reads_of_many_time_filters_are_bounded_for_the_node_and_do_not_pile_up_with_the_ticks` in the engine's `ticks.rs`, and [`time_filters.rs`](../../crates/sharedview/tests/protocol/attacks/time_filters.rs).
 
 ## Second reading
 
