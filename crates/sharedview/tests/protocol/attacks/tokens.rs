@@ -197,7 +197,8 @@ async fn setting_that_age_makes_no_recent_client_refetch() {
     sleep(Duration::from_secs(3)).await;
     let place = format!("/v1/shapes/all?{}", me.get("/v1/shapes/all?offset=-1").await.place());
     world.sql("UPDATE tasks SET title = 'new'").await;
-    let bounded = format!("{shapes}\nshapes.added = {{ table = 'tasks' }}\nlimits.max_offset_age = '1h'");
+    let bounded =
+        format!("revision = 1\n{shapes}\nshapes.added = {{ table = 'tasks' }}\nlimits.max_offset_age = '1h'");
     crate::shape_changes::change(&world.engine, &file, &bounded).unwrap();
     let is_in_force = async || {
         ensure!(me.get("/v1/shapes/added?offset=-1").await.status == 200);
@@ -217,7 +218,7 @@ async fn known_issue_nor_does_a_restart_that_sets_it() {
     world.sql("UPDATE tasks SET title = 'new'").await;
     assert!(me.get(&format!("{place}&live=true")).await.text().contains("new"));
     world.engine.stop().await.unwrap();
-    std::fs::write(&file, format!("{shapes}\nlimits.max_offset_age = '1h'")).unwrap();
+    std::fs::write(&file, format!("revision = 1\n{shapes}\nlimits.max_offset_age = '1h'")).unwrap();
     world.engine.restart().await.unwrap();
     let answered = async || {
         let page = me.get(&place).await;
