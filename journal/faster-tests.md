@@ -48,3 +48,7 @@ Nextest starts tests strictly in order. A wide test at the head of the queue the
 - **The earlier release did not share the libraries.** Its comment said so, but `codegen-units` was set for the whole profile, which gave every library another hash. It is now set for each of the workspace's own packages.
 - **Nextest cannot be run as a bare program.** The upgrade tests call Cargo, and only `cargo nextest` passes the toolchain on. Without it, one library's own `rust-toolchain` file chose a compiler that was not installed.
 - **Two releases cannot be unpacked at once.** They share their files in the target folder, so the second would have taken the first's build for its own. A lock now covers the unpacking, the build and the copy. This was found by reading.
+
+## What is not measured
+
+The machine was shared, so neither `make test` nor `make check` was timed as a whole when this was chosen. Each step was run by itself, and about 450 of the 2,200 tests were run under nextest. From the table we expect about 15 minutes for the first on 32 cores. We expect about three for the second, of which the engine's random tests are half.
