@@ -5,7 +5,6 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
-use std::sync::Arc;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpSocket, TcpStream};
 
-use super::tls::{ClientConfig, Tls};
+use super::tls::Tls;
 
 /// How long a response may be silent before the client gives up, as in the real client.
 const SILENCE: Duration = Duration::from_secs(45);
@@ -66,11 +65,9 @@ impl Connection {
         Ok(Connection { stream, tls: None, own_delay: 0 })
     }
 
-    pub async fn secure(mut self, config: &Arc<ClientConfig>) -> Result<Connection> {
-        let began = crate::now();
-        self.tls = Some(Box::new(Tls::new(config)?));
+    pub async fn secure(mut self, tls: Box<Tls>) -> Result<Connection> {
+        self.tls = Some(tls);
         self.write(&[]).await?;
-        self.own_delay += crate::now() - began;
         while self.tls.as_ref().is_some_and(|tls| tls.is_handshaking()) {
             self.read(&mut Response::default(), |_| Ok(())).await?;
             self.write(&[]).await?;

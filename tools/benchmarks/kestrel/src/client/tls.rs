@@ -92,8 +92,9 @@ impl ServerCertVerifier for Pinned {
 pub struct Tls(ClientConnection);
 
 impl Tls {
-    pub fn new(config: &Arc<ClientConfig>) -> Result<Tls> {
-        Ok(Tls(ClientConnection::new(config.clone(), SERVER_NAME.try_into()?)?))
+    /// Makes the keys and the first message of a handshake.
+    pub fn new(config: &Arc<ClientConfig>) -> Result<Box<Tls>> {
+        Ok(Box::new(Tls(ClientConnection::new(config.clone(), SERVER_NAME.try_into()?)?)))
     }
 
     pub fn is_handshaking(&self) -> bool {

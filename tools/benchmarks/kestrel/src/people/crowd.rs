@@ -1,6 +1,6 @@
 //! One worker's people: how they gather, and how they come and go.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,9 +17,9 @@ use super::query::{PLACES, Query};
 use crate::client::Shared;
 use crate::client::http::Connection;
 use crate::client::records::Count;
-use crate::client::tls::{ClientConfig, trusting};
+use crate::client::tls::{ClientConfig, Tls, trusting};
 use crate::model::phases::Phase;
-use crate::model::profile::Profile;
+use crate::model::profile::{Profile, SECOND};
 use crate::model::subscribers::{Kind, Subscription};
 use crate::model::world::World;
 
@@ -36,6 +36,8 @@ const ARRIVALS: usize = 20;
 const AFTER_THE_RUN: u32 = 17;
 /// The socket of a person who left in silence is closed after this long, when the node has given it up.
 const SILENT_FOR: Duration = Duration::from_secs(60);
+/// See [`Crowd::prepare_handshakes`].
+const PREPARED_IN: Duration = Duration::from_secs(5);
 
 /// What a worker needs for this mix, beside the rest of its assignment.
 #[derive(Clone, Serialize, Deserialize)]
@@ -54,18 +56,47 @@ pub struct Crowd {
     /// For how long they come and go, before any node is killed.
     seconds: u32,
     tls: Arc<ClientConfig>,
+    #[allow(clippy::vec_box, reason = "a connection takes the box")]
+    handshakes: RefCell<Vec<Box<Tls>>>,
 }
 
 impl Crowd {
     pub fn new(shared: Rc<Shared>, Setting { profile, certificate }: &Setting) -> Result<Rc<Crowd>> {
         let (world, tls) = (World::new(profile, shared.assignment.seed), trusting(certificate)?);
         let seconds = profile.seconds + if profile.has_phases { Phase::SECONDS } else { 0 };
-        Ok(Rc::new(Crowd { shared, is_active: Cell::new(false), world, seconds, tls }))
+        Ok(Rc::new(Crowd {
+            shared,
+            is_active: Cell::new(false),
+            world,
+            seconds,
+            tls,
+            handshakes: RefCell::default(),
+        }))
+    }
+
+    /// Making the keys is a quarter of the work of reconnecting. So this keeps enough handshakes begun for all the clients
+    /// of a node that is killed, and makes them slowly.
+    async fn prepare_handshakes(self: Rc<Self>) -> Result<()> {
+        let assignment = &self.shared.assignment;
+        let enough = 1 + assignment.clients.len() * 5 / 4 / assignment.nodes.len();
+        loop {
+            tokio::time::sleep(PREPARED_IN / enough as u32).await;
+            if self.handshakes.borrow().len() < enough {
+                self.handshakes.borrow_mut().push(Tls::new(&self.tls)?);
+            }
+        }
     }
 
     pub(super) async fn connect(&self, node: usize) -> Result<Connection> {
+        let (began, node) = (crate::now(), self.shared.assignment.nodes[node]);
         let source = 1 + self.shared.random.borrow_mut().below(64) as u8;
-        Connection::open(self.shared.assignment.nodes[node], source, None).await?.secure(&self.tls).await
+        let mut connection = Connection::open(node, source, None).await?;
+        let connected = crate::now();
+        let tls = self.handshakes.borrow_mut().pop().map_or_else(|| Tls::new(&self.tls), Ok)?;
+        // On loopback the kernel connects at once, unless the node's backlog is full, and then a second later.
+        let is_own = node.ip().is_loopback() && connected - began < SECOND;
+        connection.own_delay = crate::now() - if is_own { began } else { connected };
+        connection.secure(tls).await
     }
 
     /// One of the [`PLACES`] in which a person opens queries.
@@ -132,6 +163,7 @@ pub struct People {
 impl People {
     /// Those who are to wake during the run come first, and each leaves as soon as their screen is current.
     pub async fn gather(crowd: Rc<Crowd>) -> People {
+        spawn_local(crowd.clone().prepare_handshakes());
         let assignment = &crowd.shared.assignment;
         let admit = async |mut person: Person, permits: &Arc<Semaphore>| {
             person.permit = permits.clone().acquire_owned().await.ok();

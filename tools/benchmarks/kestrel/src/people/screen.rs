@@ -37,6 +37,7 @@ pub struct Held {
     /// It is set from when the person asks for the query until they can see its rows.
     pub opening: Option<Opening>,
     id: u32,
+    url: Box<str>,
     standing: Standing,
 }
 
@@ -119,7 +120,7 @@ struct Entry<'a> {
     offset: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     r#type: Option<&'a str>,
-    url: String,
+    url: &'a str,
 }
 
 #[derive(Serialize)]
@@ -139,7 +140,7 @@ impl Held {
     }
 
     fn entry(&self) -> Entry<'_> {
-        let (id, url, Synced { handle, offset, .. }) = (self.id, self.query.url(), &self.synced);
+        let (id, url, Synced { handle, offset, .. }) = (self.id, &*self.url, &self.synced);
         let (r#type, handle) = (Some("add"), Some(handle.as_str()));
         match self.standing {
             Standing::Member => Entry { handle, id, offset: None, r#type: None, url },
@@ -177,7 +178,14 @@ impl Screen {
 
     fn hold(&mut self, query: Query, opening: Option<Opening>) -> Held {
         self.next_id += 1;
-        Held { query, synced: Synced::default(), opening, id: self.next_id, standing: Standing::Unasked }
+        Held {
+            query,
+            synced: Synced::default(),
+            opening,
+            id: self.next_id,
+            url: query.url().into(),
+            standing: Standing::Unasked,
+        }
     }
 
     /// Shows another query in a place. The one that was there is kept, and the oldest that was kept is returned.

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 
 use super::options::Options;
 use crate::client::http::{Connection, escape};
-use crate::client::tls::trusting;
+use crate::client::tls::{Tls, trusting};
 use crate::client::worker::MOST_SOCKETS;
 use crate::people::credentials::Credentials;
 use crate::report::Counters;
@@ -218,7 +218,7 @@ impl Deployment {
         let exchange = async {
             let mut connection = Connection::open(node, 1, None).await?;
             if let Some(certificate) = self.certificate.as_ref().filter(|_| self.nodes.contains(&node)) {
-                connection = connection.secure(&trusting(certificate)?).await?;
+                connection = connection.secure(Tls::new(&trusting(certificate)?)?).await?;
             }
             connection.exchange(&format!("{path}{query}"), "").await
         };

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::client::http::Connection;
-use crate::client::tls::trusting;
+use crate::client::tls::{Tls, trusting};
 use crate::model::profile::SECOND;
 use crate::now;
 
@@ -46,7 +46,7 @@ impl HealthChecks {
                     let is_healthy = async {
                         let mut connection = Connection::open(address, 1, None).await?;
                         if let Some(tls) = &tls {
-                            connection = connection.secure(tls).await?;
+                            connection = connection.secure(Tls::new(tls)?).await?;
                         }
                         anyhow::Ok(connection.exchange("/v1/health", "").await?.0.status == 200)
                     };
