@@ -59,6 +59,7 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
         }
         CatalogEvent::ShapesChanged(version) => catalog.change_shapes(version),
         CatalogEvent::ZoneChanged(zone) => catalog.zone = zone,
+        CatalogEvent::PoliciesChanged(policies) => catalog.policies = policies,
         CatalogEvent::SigningBegan => {}
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };

@@ -260,6 +260,7 @@ impl Leader {
     async fn start_leading(&mut self) -> Result<(), StepDown> {
         self.timekeeper.compare_clocks(&*self.leadership.session).await?;
         self.leadership.session.record_broadcast_limit().await?;
+        self.leadership.session.announce_rules().await?;
         let took_over_at = self.leadership.session.head().await?;
         self.published.send_modify(|published| published.took_over_at = took_over_at);
         if let Some(unproven) = self.unproven.take() {

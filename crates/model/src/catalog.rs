@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collation, Key, KeySpec, Lineage, NameChanges, Position, Revision, Row, ShapesVersion, Slot,
+    Collation, Key, KeySpec, Lineage, NameChanges, Policies, Position, Revision, Row, ShapesVersion, Slot,
     UnknownFields,
 };
 
@@ -29,6 +29,8 @@ pub struct Catalog {
     /// latest change is first.
     #[serde(rename = "!named_shapes", default, skip_serializing_if = "Vec::is_empty")]
     pub named_shapes: Vec<Arc<ShapesVersion>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub policies: Arc<Policies>,
     #[serde(flatten)]
     pub unknown: UnknownFields,
 }

@@ -40,6 +40,8 @@ pub enum CatalogEvent {
     ShapesChanged(ShapesVersion),
     /// Sets [`sv_model::Catalog::zone`].
     ZoneChanged(Option<String>),
+    /// Sets [`sv_model::Catalog::policies`].
+    PoliciesChanged(Arc<sv_model::Policies>),
 }
 
 /// What a migration changed without streaming it.
@@ -233,6 +235,12 @@ pub trait SourceSession: Send + Sync + 'static {
 
     /// Commits the catalog event to the source's log. With `None` it commits an empty transaction, as an anchor.
     async fn emit(&self, catalog_event: Option<CatalogEvent>) -> Result<(), IngestError>;
+
+    /// Commits catalog events for what has changed, while nobody led, in what decides which queries are refused. From then
+    /// on the source does so by itself.
+    async fn announce_rules(&self) -> Result<(), IngestError> {
+        Ok(())
+    }
 
     /// The [`database_of`] the source's identity.
     fn database(&self) -> &str {

@@ -109,6 +109,11 @@ impl Describer {
         Ok(crate::zone::find_default(&mut self.0).await?)
     }
 
+    /// See [`sv_model::Catalog::policies`].
+    pub async fn policies(&mut self) -> Result<sv_model::Policies, IngestError> {
+        Ok(crate::policies::find(&mut self.0).await?)
+    }
+
     /// See [`sv_model::Catalog::zone`].
     pub async fn zone(&mut self) -> Result<Option<String>, IngestError> {
         Ok(crate::zone::find(&mut self.0).await?)

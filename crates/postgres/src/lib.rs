@@ -58,6 +58,7 @@ mod origins;
 mod others_triggers;
 mod own_objects;
 mod pgoutput;
+mod policies;
 mod pool;
 mod promotion;
 mod read;

@@ -182,7 +182,8 @@ impl Monitor<'_> {
         if let Some(new) = answered(zone::check(&mut self.connection, self.session)).await? {
             self.connection = new;
         }
-        let mut is_complete = is_settled || self.keep_tables_writable().await?;
+        let mut is_complete = is_settled || self.session.check_rules(&mut self.connection).await?;
+        is_complete &= is_settled || self.keep_tables_writable().await?;
         for (table, fingerprint) in changed {
             match self.recheck(table.id).await {
                 Ok(true) => drop(self.checked.insert(table.id, (table, fingerprint))),

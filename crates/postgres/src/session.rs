@@ -242,6 +242,17 @@ impl SessionState {
         }
     }
 
+    /// Commits a catalog event on a connection that the caller has already.
+    pub async fn announce(&self, connection: &mut Connection, event: CatalogEvent) -> Result<()> {
+        let message = in_ascii(&serde_json::json!({ "Fact": event }));
+        connection.execute(&self.target.sql("SELECT @name@.emit($1)"), &[&message]).await
+    }
+
+    /// See [`SourceSession::announce_rules`]. Returns false if a lock kept it from reading them all.
+    pub async fn check_rules(&self, connection: &mut Connection) -> Result<bool> {
+        answered(crate::policies::check(connection, self)).await
+    }
+
     /// Whether a join is between giving a table its replica identity and publishing it.
     pub fn is_preparing(&self) -> bool {
         self.patient_joins.available_permits() < PATIENT_JOINS
@@ -394,6 +405,12 @@ impl SourceSession for Session {
             return Ok(self.0.call(Priority::Move, sql, &[&message, slot, walsender]).await?);
         }
         Ok(self.0.call(Priority::Move, "SELECT NULL FROM @name@.emit($1)", &[&message]).await?)
+    }
+
+    async fn announce_rules(&self) -> Result<(), IngestError> {
+        let check =
+            async { self.0.check_rules(&mut *answered(self.0.pool.lease(Priority::Move)).await?).await };
+        Ok(self.0.during(check).await.map(drop)?)
     }
 
     fn database(&self) -> &str {

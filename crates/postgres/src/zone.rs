@@ -118,8 +118,7 @@ async fn announce(zone: Option<String>, connection: &mut Connection, session: &S
     if session.catalog.borrow().as_ref().is_none_or(|catalog| catalog.zone == zone) {
         return Ok(());
     }
-    let message = serde_json::json!({ "Fact": CatalogEvent::ZoneChanged(zone) }).to_string();
-    connection.execute(&session.target.sql("SELECT @name@.emit($1)"), &[&message]).await
+    session.announce(connection, CatalogEvent::ZoneChanged(zone)).await
 }
 
 /// Whether the zone's offset has always been zero. That includes a bare offset, which Postgres spells `<+00>-00`.

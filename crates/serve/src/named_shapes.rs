@@ -23,7 +23,7 @@ const DELIVERIES_PER_SAMPLE: u64 = 64;
 /// Decides which named shapes a node serves. It is called under the lock that publishes the catalog, so it must not call
 /// the node.
 pub trait ShapesJudge: Send + Sync {
-    /// Takes each catalog whose named shapes differ from the last one's, before any event under it is delivered.
+    /// Takes each catalog whose named shapes or policies differ from the last one's, before any event under it is delivered.
     fn take_catalog(&self, catalog: &Arc<Catalog>);
 
     fn serves(&self, shape: &ShapeName) -> bool;

@@ -204,7 +204,8 @@ impl TailWriter {
         let front = self.front.clone();
         let registry = &mut *front.registry.write();
         let is_new_incarnation = catalog.lineage.current() != registry.catalog.lineage.current();
-        let has_new_shapes = catalog.named_shapes != registry.catalog.named_shapes;
+        let has_new_shapes = catalog.named_shapes != registry.catalog.named_shapes
+            || catalog.policies != registry.catalog.policies;
         if has_new_shapes && let Some(judge) = front.shapes_judge.get() {
             judge.take_catalog(catalog);
         }

@@ -2,7 +2,8 @@
 //!
 //! The version in force follows the catalog, and never goes back. Another file *contests* it if the operator may have
 //! meant that one instead: the file with which the node started, or a [possible successor](ShapesVersion::may_replace).
-//! The node then serves only the shapes on which they all agree, under the lowest of their limits.
+//! The node then serves only the shapes on which they all agree, under the lowest of their limits. Nor does it serve a shape
+//! that was [imported](super::imported) from policies which have changed since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -25,6 +26,7 @@ const NEW_SHAPE_PATIENCE: Duration = Duration::from_secs(2);
 
 const CONTESTED: &str =
     "this node cannot tell which definition of the shape is meant: its health check says why";
+const STALE: &str = "the policies from which the shape was imported have changed: run import-rls again";
 
 /// A version, with its file parsed.
 pub struct LoadedShapes {
@@ -115,19 +117,22 @@ struct State {
     withheld: Withheld,
 }
 
-/// The shapes that a node refuses because they are contested.
+/// The shapes that a node refuses because they are contested, or their policies have changed.
 #[derive(Clone, Default, PartialEq)]
 pub struct Withheld {
     pub by_own_file: BTreeSet<String>,
     pub by_higher_revision: BTreeSet<String>,
     pub by_hearsay: BTreeSet<String>,
     pub by_rival: BTreeSet<String>,
+    pub by_policies: BTreeSet<String>,
 }
 
 impl Withheld {
     fn has(&self, name: &str) -> bool {
-        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival } = self;
-        [by_own_file, by_higher_revision, by_hearsay, by_rival].iter().any(|it| it.contains(name))
+        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies } = self;
+        [by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies]
+            .iter()
+            .any(|it| it.contains(name))
     }
 }
 
@@ -174,6 +179,7 @@ impl State {
         let LoadedShapes { file, unreadable, .. } = &*self.current;
         self.unreadable = unreadable.clone();
         let (mut limits, mut withheld) = (file.limits.on_node_with(self.view_bytes), Withheld::default());
+        withheld.by_policies = file.stale_shapes(&catalog.policies);
         let mut contest = |other: &ShapesFile, withheld: &mut BTreeSet<String>| {
             limits = limits.within(other.limits.on_node_with(self.view_bytes));
             let names = file.shapes.keys().chain(other.shapes.keys());
@@ -334,6 +340,7 @@ impl ShapesInForce {
             State { unreadable: Some(_), .. } => {
                 Err(Problem::Unavailable("this node cannot read the shapes"))
             }
+            State { withheld, .. } if withheld.by_policies.contains(name) => Err(Problem::Unavailable(STALE)),
             State { withheld, .. } if withheld.has(name) => Err(Problem::Unavailable(CONTESTED)),
             State { current, .. } => Ok(current.clone()),
         };

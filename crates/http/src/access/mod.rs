@@ -7,6 +7,7 @@ mod crossing_memory;
 pub mod error;
 pub mod gate;
 pub mod holder;
+mod imported;
 pub mod in_force;
 pub mod misspellings;
 pub mod named;

@@ -41,6 +41,8 @@ pub struct Definition {
     public: bool,
     #[serde(default)]
     relations: BTreeMap<String, Relation>,
+    /// The hash that each table's policies had when `import-rls` wrote the shape.
+    pub(crate) policies: Option<BTreeMap<String, String>>,
 }
 
 /// One entry of `[shapes.NAME.relations]`.

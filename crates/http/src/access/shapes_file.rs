@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
+use sv_model::Policies;
 use sv_query::Shape;
 use toml::de::{DeTable, DeValue};
 
 use super::error::AccessError;
+use super::imported::{IMPORTED_MARK, Imported};
 use super::named::{Definition, NamedShape};
 use super::parameters::Parameters;
 use super::quota::{Limits, parse_duration};
@@ -35,6 +37,8 @@ pub struct ShapesFile {
     pub(crate) pool: Option<String>,
     pub(crate) limits: Limits,
     pub shapes: BTreeMap<String, Arc<NamedShape>>,
+    /// The shapes that `import-rls` wrote.
+    imported: BTreeMap<String, Imported>,
     /// The file as it was written, without its comments and layout.
     written: toml::Table,
     /// The line of each key, by its path.
@@ -58,8 +62,9 @@ impl ShapesFile {
         let Contents { revision, pool, limits, subqueries, shapes } =
             toml::from_str(text).map_err(malformed)?;
         let written = toml::from_str(text).map_err(malformed)?;
+        let (imported, lines) = Default::default();
         let mut file =
-            ShapesFile { revision, pool, limits, written, shapes: BTreeMap::new(), lines: BTreeMap::new() };
+            ShapesFile { revision, pool, limits, written, shapes: BTreeMap::new(), imported, lines };
         let line_ends = Vec::from_iter(text.match_indices('\n').map(|(at, _)| at));
         file.note_lines(&[], DeTable::parse(text).map_err(malformed)?.get_ref(), &line_ends);
         let subqueries = Subqueries(subqueries);
@@ -68,9 +73,17 @@ impl ShapesFile {
                 .check(name)
                 .map_err(|error| AccessError(file.at(["subqueries", name, "sql"], &error)))?;
         }
-        for (name, definition) in shapes {
+        let text_lines = Vec::from_iter(text.trim_start_matches('\u{feff}').lines());
+        for (name, mut definition) in shapes {
+            let line_before =
+                file.lines.get(&vec!["shapes".into(), name.clone()]).and_then(|it| it.checked_sub(2));
+            let is_marked = line_before.is_some_and(|it| text_lines[it].starts_with(IMPORTED_MARK));
+            let hashes = definition.policies.take();
             let shape = NamedShape::new(definition, &subqueries)
                 .map_err(|error| AccessError(file.about(&name, error.parameter, &error.message)))?;
+            if is_marked || hashes.is_some() {
+                file.imported.insert(name.clone(), Imported::new(&shape.example(), hashes));
+            }
             file.shapes.insert(name, Arc::new(shape));
         }
         for (name, shape) in &file.shapes {
@@ -139,6 +152,23 @@ impl ShapesFile {
             );
         }
         true
+    }
+
+    /// The shapes that were imported from policies which have changed since, and those whose relations lead to one.
+    pub fn stale_shapes(&self, policies: &Policies) -> BTreeSet<String> {
+        let stale = self.imported.iter().filter(|(_, it)| it.is_stale(policies));
+        let mut stale = BTreeSet::from_iter(stale.map(|(name, _)| name.clone()));
+        while let Some((name, _)) = self.shapes.iter().find(|(name, shape)| {
+            !stale.contains(*name) && shape.relations().values().any(|it| stale.contains(&it.shape))
+        }) {
+            stale.insert(name.clone());
+        }
+        stale
+    }
+
+    /// The shapes that an earlier release imported, with no hashes of their policies.
+    pub fn shapes_without_hashes(&self) -> Vec<&str> {
+        self.imported.iter().filter(|(_, it)| it.hashes.is_none()).map(|(name, _)| &**name).collect()
     }
 
     /// Puts the shape's name, and the line of one of its keys, before a message.

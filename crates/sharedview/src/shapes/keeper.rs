@@ -251,7 +251,8 @@ impl Keeper {
         let Report { start, file, refused, .. } = &*self.report.lock();
         let start = start.clone().unwrap_or(Err(UNCHECKED.into()));
         start.map_err(|reason| self.not_in_force(&reason))?;
-        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival } = self.in_force.withheld();
+        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies } =
+            self.in_force.withheld();
         let withheld = [
             (by_own_file, "they differ between the file in force and the one with which this node started"),
             (
@@ -265,12 +266,14 @@ impl Keeper {
                 up to date if need be, and send SIGHUP",
             ),
             (by_rival, RIVALLED),
+            (by_policies, super::rls::STALE),
         ];
         let withheld = withheld.into_iter().filter(|(shapes, _)| !shapes.is_empty());
         let withheld = withheld.map(|(shapes, why)| {
             format!("the shapes {} are refused, since {why}", Vec::from_iter(shapes).join(", "))
         });
-        Ok(file.iter().cloned().chain(withheld).chain(refused.iter().cloned()).collect())
+        let unhashed = super::rls::warning_of_missing_hashes(&self.in_force.current().file);
+        Ok(file.iter().cloned().chain(withheld).chain(unhashed).chain(refused.iter().cloned()).collect())
     }
 
     /// `dev` takes the file whenever it has changed. `serve` waits for SIGHUP, since a file that is half written can be

@@ -52,13 +52,21 @@ async fn print_check(arguments: &CheckArguments) -> Result<()> {
     let (failed, all) =
         (findings.iter().filter(|it| it.verdict == Verdict::Refused).count(), file.shapes.len());
     ensure!(failed == 0, "{failed} of {all} shapes failed the check");
-    println!("{all} of {all} shapes can be served.");
+    rls::warning_of_missing_hashes(&file).inspect(|it| println!("warning: {}, {it}", path.display()));
+    let stale = Vec::from_iter(file.stale_shapes(&schema.database.policies().await?)).join(", ");
+    match stale.is_empty() {
+        true => println!("{all} of {all} shapes can be served."),
+        false => {
+            println!("error: {}, the shapes {stale} would be refused, since {}", path.display(), rls::STALE)
+        }
+    }
     if arguments.against_rls {
         let differences = rls::compare::differences(&file, arguments, schema).await?;
         differences.iter().for_each(|it| println!("error: {}, {}", path.display(), sv_model::one_line(it)));
         ensure!(differences.is_empty(), "the shapes and the policies differ");
         println!("They give each of these users the rows that the policies do.");
     }
+    ensure!(stale.is_empty(), "the policies have changed");
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! The commands for a file of named shapes, which need only the database.
 
+mod changed_policies;
 mod imported;
 mod random_policies;
 

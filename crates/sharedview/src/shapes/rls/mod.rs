@@ -9,11 +9,13 @@ mod session;
 mod syntax;
 mod translate;
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use sv_http::ShapesFile;
 use sv_model::value::Ty;
-use sv_model::{Clock, TableName, one_line};
+use sv_model::{Clock, Policies, TableName, TablePolicies, one_line};
 use sv_ports::IngestError;
 use sv_query::{Lexeme, Query, QueryError, Shape};
 
@@ -23,9 +25,22 @@ use super::arguments::{ImportArguments, RoleArguments};
 use super::schema::Schema;
 use super::sql::{Item, bare, parse, print};
 
+pub const STALE: &str =
+    "the policies that they were imported from have changed. Run `sharedview shapes import-rls` again";
+
+pub fn warning_of_missing_hashes(file: &ShapesFile) -> Option<String> {
+    let shapes = Some(file.shapes_without_hashes()).filter(|it| !it.is_empty())?.join(", ");
+    Some(format!(
+        "the shapes {shapes} were imported by an earlier release, so a change that their policies had before this one first \
+        synced them goes unnoticed. Run `sharedview shapes import-rls` again"
+    ))
+}
+
 pub async fn import(arguments: &ImportArguments) -> Result<()> {
     let role = &arguments.policies.role;
     let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
+    // They are read first, so a policy that changes during the import gets its shapes refused.
+    schema.catalog.policies = schema.database.policies().await?.into();
     let tables = catalog::restricted_tables(&mut schema.database).await?;
     let mut bodies = Bodies::new();
     let (mut names, count) = (Vec::new(), tables.len());
@@ -121,7 +136,14 @@ async fn shape_of(
             "its policies count days or local times in {zone}, and the engine's are in UTC: write its shape by hand"
         );
     }
-    Ok(entry)
+    Ok(entry + &hashes_line(&Query::parse(&shape)?.tables(), &schema.catalog.policies))
+}
+
+fn hashes_line(tables: &[TableName], policies: &Policies) -> String {
+    let keys = BTreeSet::from_iter(tables.iter().map(TablePolicies::key));
+    let pairs =
+        keys.iter().filter_map(|key| Some(format!("{} = {}", json!(key), json!(policies.get(key)?.hash))));
+    format!("policies = {{ {} }}\n", Vec::from_iter(pairs).join(", "))
 }
 
 fn with_nulls(filter: &[Item]) -> Vec<Item> {

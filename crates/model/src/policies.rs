@@ -1,0 +1,29 @@
+//! What the catalog knows of row-level security. The engine applies no policy, but it refuses a named shape that was
+//! imported from policies which have changed since.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::TableName;
+
+/// It has each table with row-level security, under its [key](TablePolicies::key).
+pub type Policies = BTreeMap<String, TablePolicies>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TablePolicies {
+    /// A hash of the text of the table's policies for reading, and of the functions that they call. Every database with the
+    /// same schema has the same. It is empty while a lock keeps a changed policy from being read.
+    pub hash: String,
+    /// A hash of how this database stores those. It takes no lock to read, and shows when `hash` must be computed again.
+    pub stamp: String,
+    /// What `hash` was when the table was first synced. Shapes that were imported without hashes go by it.
+    pub first_hash: Option<String>,
+}
+
+impl TablePolicies {
+    /// The table's name as a file of shapes has it under `policies`.
+    pub fn key(TableName { schema, name }: &TableName) -> String {
+        format!("{schema}.{name}")
+    }
+}

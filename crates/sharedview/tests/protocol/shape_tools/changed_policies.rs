@@ -1,0 +1,130 @@
+//! An imported shape is refused once the policies that it came from have changed.
+
+use anyhow::{Result, ensure};
+use sv_testbed::{Engine, Postgres, eventually};
+use tempfile::NamedTempFile;
+
+use super::with_file;
+use crate::client::PATIENCE;
+use crate::program::run;
+use crate::shape_changes::{change, file_of, refuses, rows, user, warns};
+use crate::shape_deploys::{drop_slots, first_rows, serves};
+
+const SCHEMA: &str = "CREATE ROLE authenticated;
+    CREATE FUNCTION lowest() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'SELECT 0';
+    CREATE FUNCTION is_open(id int) RETURNS bool LANGUAGE sql STABLE SET search_path = public AS 'SELECT id > lowest()';
+    CREATE TABLE mine (id int PRIMARY KEY, team int); CREATE TABLE teams (id int PRIMARY KEY);
+    CREATE TABLE kept (id int PRIMARY KEY); INSERT INTO kept VALUES (1);
+    INSERT INTO mine VALUES (1, 1), (2, 2); INSERT INTO teams VALUES (1), (2);
+    GRANT SELECT ON mine, teams, kept TO authenticated;
+    ALTER TABLE mine ENABLE ROW LEVEL SECURITY; ALTER TABLE kept ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY reading ON mine FOR SELECT USING (is_open(id) AND team IN (SELECT id FROM teams));
+    CREATE POLICY reading ON kept USING (true)";
+const TIGHTENING: &str = "ALTER POLICY reading ON mine USING (id = 1)";
+
+fn import(postgres: &Postgres) -> String {
+    let (_, said) = run(&["shapes", "import-rls", "--any-token", "--database-url", &postgres.url()]);
+    said.split_once("Wrote shapes").expect(&said).0.into()
+}
+
+async fn database() -> Result<Postgres> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(SCHEMA).await?;
+    Ok(postgres)
+}
+
+async fn serve(postgres: &Postgres, shapes: &str) -> Result<(NamedTempFile, Engine)> {
+    let (file, flags) = file_of(shapes)?;
+    let engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    assert_eq!(first_rows(&engine).await?, [1, 2]);
+    Ok((file, engine))
+}
+
+async fn comes_to_refuse(engine: &Engine, shapes: &str) -> Result<()> {
+    warns(engine, "that they were imported from have changed").await?;
+    refuses(engine, shapes).await
+}
+
+#[tokio::test]
+async fn each_kind_of_change_ends_the_shapes_streams_until_it_is_undone_or_imported() -> Result<()> {
+    // A file that was imported from one database serves another with the same schema.
+    let (postgres, other) = (database().await?, database().await?);
+    let including = "[shapes.including]\ntable = 'teams'\npublic = true\nrelations.mine = { shape = 'mine', on = { id = 'team' } }";
+    let shapes = import(&other) + including;
+    let (file, engine) = serve(&postgres, &shapes).await?;
+    let redefine = |value| {
+        format!(
+            "CREATE OR REPLACE FUNCTION lowest() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'SELECT {value}'"
+        )
+    };
+    for (tightening, undoing) in [
+        ("CREATE POLICY narrow ON mine AS RESTRICTIVE USING (id = 1)", "DROP POLICY narrow ON mine"),
+        ("ALTER POLICY reading ON mine TO postgres", "ALTER POLICY reading ON mine TO PUBLIC"),
+        ("ALTER TABLE teams ENABLE ROW LEVEL SECURITY", "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"),
+        (&redefine(1), &redefine(0)),
+    ] {
+        let first = user(&engine).get("/v1/shapes/mine?offset=-1").await;
+        let mut events = user(&engine).events("/v1/shapes/mine?", &first).await;
+        postgres.execute(tightening).await?;
+        comes_to_refuse(&engine, "including, mine").await?;
+        postgres.execute("UPDATE mine SET team = 3 - team").await?;
+        assert_eq!(events.rest().await, [0; 0]);
+        let (has_passed, said) = with_file(&postgres, &shapes, &["shapes", "check"]);
+        assert!(!has_passed && said.contains("including, mine would be refused"), "{said}");
+        postgres.execute(undoing).await?;
+        serves(&engine, &[1, 2]).await?;
+    }
+    postgres.execute(TIGHTENING).await?;
+    comes_to_refuse(&engine, "including, mine").await?;
+    change(&engine, &file, &import(&postgres))?;
+    assert_eq!(first_rows(&engine).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_lock_or_a_change_that_concerns_no_reader_refuses_nothing() -> Result<()> {
+    let postgres = database().await?;
+    let (_file, engine) = serve(&postgres, &import(&postgres)).await?;
+    let harmless = "CREATE POLICY writing ON mine FOR INSERT WITH CHECK (false); ALTER POLICY reading ON mine RENAME TO other";
+    postgres.execute(harmless).await?;
+    let locker = postgres.connect().await?;
+    locker.batch_execute("BEGIN; LOCK teams").await?;
+    postgres.execute("ALTER POLICY reading ON kept USING (false)").await?;
+    warns(&engine, "the shapes kept are refused").await?;
+    assert_eq!(rows(&engine, "mine").await?, [1, 2]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_change_while_the_engine_is_down_is_noticed_before_any_row_is_served() -> Result<()> {
+    for has_hashes in [true, false] {
+        let postgres = database().await?;
+        let shapes = import(&postgres);
+        let lines = shapes.lines().filter(|line| has_hashes || !line.starts_with("policies = "));
+        let (_file, mut engine) = serve(&postgres, &Vec::from_iter(lines).join("\r\n")).await?;
+        if !has_hashes {
+            warns(&engine, "imported by an earlier release").await?;
+        }
+        let (client, kept) =
+            (postgres.connect().await?, "SELECT FROM sharedview.facts WHERE history = 'policies'");
+        eventually("the first hash", PATIENCE, async || Ok(client.query_one(kept, &[]).await?)).await?;
+        for keeps_log in [true, false] {
+            engine.stop().await?;
+            postgres.execute(TIGHTENING).await?;
+            if !keeps_log {
+                engine.wipe()?;
+                drop_slots(&postgres).await?;
+            }
+            engine.respawn()?;
+            eventually("the refusal", PATIENCE, async || {
+                engine.get("/v1/health").await?;
+                let page = user(&engine).get("/v1/shapes/mine?offset=-1").await;
+                assert_ne!(page.status, 200, "the former policy is served");
+                ensure!(page.text().contains("run import-rls again"));
+                Ok(())
+            })
+            .await?;
+        }
+    }
+    Ok(())
+}
