@@ -40,3 +40,18 @@ The three tests named `the_clock_…` in `subscribers.rs` of `ingest`. An expect
 The fix caused two bugs: [a failover could stop `now()` for good](failover-in-a-replicated-import-stops-now-for-good.md), and [an outage began an incarnation for each replicated commit](outage-begins-an-incarnation-for-each-replicated-commit.md).
 
 Two cases that it left [are fixed too](subscribers-outage-is-missed-after-a-crash-or-a-failover.md).
+
+## The refusal that replaced this fix
+
+What was left could not be mended, so a query with `now()` now gets a 400 if it or one of its relations reads a table that replication can write. The code that guessed at lapses is deleted, with the extra query at each tick. `now()` on a subscriber's own tables is exact, since their commits move the clock, and it no longer refetches after an outage.
+
+The catalog lists those tables, and they get there in two ways:
+
+- The leader reads `pg_subscription_rel`, so the refusal comes before any row.
+- It adds a table at the first replicated transaction that writes to it. That depends on the log alone, so every leader does it at the same place.
+
+The list by itself would miss a subscription that is made during an outage. It would also have to name every table once there is another tool's origin, or a trigger that fires for a subscription. The writes by themselves would accept a query in development, and end it in production.
+
+When a table leaves the list the clock starts again, so that no client resumes across the time in which it was replicated.
+
+The tests are `a_table_counts_as_replicated_from_the_first_replicated_write_with_or_without_a_leader` and its neighbours in `subscribers.rs`, which replace those of the lapses, and `now_is_refused_with_a_table_for_as_long_as_replication_can_write_to_it` in [`clock.rs`](../../crates/sharedview/tests/protocol/clock.rs).

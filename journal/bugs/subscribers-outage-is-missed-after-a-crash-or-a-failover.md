@@ -34,3 +34,7 @@ A node that is ahead of the successor still goes by the old time up to the limit
 ## Second reading
 
 A cluster followed a real subscriber under steady writes, through kills and a pause of the leader, and restarts and crashes of Postgres with and without one. No guest got a row from over 1 s after her expiry, and a client without `now()` never refetched. The two cases above were not staged there.
+
+## Since then
+
+[A refusal](expired-guest-gets-a-subscribers-later-rows.md#the-refusal-that-replaced-this-fix) has replaced this code and its tests, and closed what was left.

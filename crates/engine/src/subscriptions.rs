@@ -107,6 +107,7 @@ pub fn plan_ending(plan: &Plan, before: &Catalog, after: &Catalog, applied: Posi
     } else if plan.may_lose_a_name(before, after)
         || plan.may_lose_a_key(before, after)
         || before.zone.is_none() && after.zone.is_some()
+        || plan.replicated_table_beside_clock(after).is_some()
     {
         Some(Ending::NameMayHaveChanged)
     } else if !plan.holds_but_for_labels(after) {

@@ -4,7 +4,8 @@
 use std::sync::Arc;
 
 use sv_model::{
-    Arrangement, Catalog, Column, ColumnId, NameChanges, Position, Slot, Table, TableId, TypeKind, planted,
+    Arrangement, Catalog, Clock, Column, ColumnId, NameChanges, Position, Slot, Table, TableId, TypeKind,
+    planted,
 };
 use sv_ports::{CatalogEvent, Rewritten};
 
@@ -60,6 +61,13 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
         CatalogEvent::ShapesChanged(version) => catalog.change_shapes(version),
         CatalogEvent::ZoneChanged(zone) => catalog.zone = zone,
         CatalogEvent::PoliciesChanged(policies) => catalog.policies = policies,
+        CatalogEvent::ReplicatedChanged(tables) => {
+            // No query with `now()` may resume across the time in which one of its tables was replicated.
+            if !tables.is_superset(&catalog.replicated) {
+                fold(catalog, CatalogEvent::Truncated(Clock::TABLE), at);
+            }
+            catalog.replicated = tables;
+        }
         CatalogEvent::SigningBegan => {}
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };

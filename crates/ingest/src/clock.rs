@@ -1,10 +1,5 @@
 //! The leader's care of the log's [`Clock`]. Any commit can make it tick, so only an idle source needs commits for that.
-//!
-//! A replicated transaction is the exception. All that dates it is the source's own commits around it, and those are missing
-//! if nobody kept time. The clock then stops before it, and its clients refetch. So that every leader stops it at the same
-//! place, the one that finds the lapse begins an incarnation there, which the source remembers.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,55 +15,16 @@ const STEP: Duration = Duration::from_micros(Clock::STEP_MICROS as u64);
 const MOST_AHEAD_MICROS: i64 = 60_000_000;
 /// A query joins the clock's table and then arranges it. If that has not happened for so long, nobody uses it.
 const UNUSED_AFTER: Duration = Duration::from_secs(60);
-/// Time has been kept if the source's own commits are no further apart than this.
-const LONGEST_LAPSE: Duration = STEP.saturating_mul(2);
-
-pub fn is_lapse(from: i64, to: i64) -> bool {
-    to.saturating_sub(from) > LONGEST_LAPSE.as_micros() as i64
-}
-
-/// The last of the source's own commits that the leader has read.
-#[derive(Clone, Copy)]
-pub struct LocalCommit {
-    pub time: i64,
-    pub read_at: Instant,
-}
 
 impl Leadership {
-    /// Whether a replicated transaction surely committed soon after `last`. The source sent it at `sent_at`.
-    pub fn is_soon_after(&self, last: LocalCommit, sent_at: i64) -> bool {
-        let is_next = |tick: &Range<i64>| last.time < tick.start && !is_lapse(last.time, tick.end);
-        !is_lapse(last.time, sent_at) && last.read_at.elapsed() <= LONGEST_LAPSE
-            || self.ticks.lock().iter().any(is_next)
-    }
-
-    /// Commits the event, and notes between which times of the source's it did.
-    async fn tick(&self, event: Option<CatalogEvent>, reading: i64) -> Result<(), IngestError> {
-        let began = Instant::now();
-        self.session.emit(event).await?;
-        if let Some(end) = self.session.clock().await? {
-            let mut ticks = self.ticks.lock();
-            ticks.retain(|tick| tick.end >= reading);
-            ticks.push(end - began.elapsed().as_micros() as i64..end);
-        }
-        Ok(())
-    }
-
-    /// Whether the log has yet to reach this leader's last tick.
-    fn is_behind(&self, Clock(reading): Clock) -> bool {
-        self.ticks.lock().last().zip(reading).is_some_and(|(tick, it)| tick.end >= it + Clock::STEP_MICROS)
-    }
-
     /// Commits an empty transaction whenever a tick is due, for as long as some query uses the clock.
     pub async fn keep_time(self: Arc<Self>) {
-        let (mut used_at, mut ticked_at) = (Instant::now(), Instant::now());
+        let mut used_at = Instant::now();
         loop {
             let (clock, due) = {
                 let published = self.published.borrow();
                 (published.clock, published.tick_due)
             };
-            // A tick that is read late says nothing of when the next is due.
-            let due = due.map(|due| if self.is_behind(clock) { due.min(ticked_at + STEP) } else { due });
             let is_arranged = self.catalog().arrangements.values().any(|(it, _)| it.table == Clock::TABLE);
             if is_arranged || clock.is_stopped() {
                 used_at = Instant::now();
@@ -86,8 +42,7 @@ impl Leadership {
                         && self.session.clock().await.is_ok_and(is_ahead))
                     .then_some(CatalogEvent::Truncated(Clock::TABLE))
                 };
-                ticked_at = Instant::now();
-                if let Err(error) = self.tick(event, reading).await {
+                if let Err(error) = self.session.emit(event).await {
                     tracing::warn!(%error, "cannot commit a tick, so now() stands still until something else commits");
                 }
             }

@@ -23,14 +23,13 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_model::Position;
 use sv_ports::{
-    Conflict, IngestError, LogEnd, LogError, LogWriter, OpenedSource, Outage, SavedLog, Source, SourceEvent,
-    SourceServer, TAIL_REFRESH_INTERVAL, database_of, watch,
+    Conflict, IncarnationStart, IngestError, LogEnd, LogError, LogWriter, OpenedSource, Outage, SavedLog,
+    Source, SourceEvent, SourceServer, TAIL_REFRESH_INTERVAL, database_of, watch,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::claim::{Claim, old_primary};
 use crate::continuity::{Discontinuity, Proof};
-use crate::incarnations::Ahead;
 use crate::ingester::{Failures, Phase};
 use crate::leader::Leader;
 use crate::slow_leader::SlowLeaderWatch;
@@ -416,7 +415,7 @@ impl Election {
         let (saved, events) = self.begin_epoch(&mut opened, &tail).await?;
         tracing::info!(epoch = %saved.checkpoint.epoch, reason = reason.to_string(), "began a new epoch");
         counter!("sharedview_ingest_epochs_total").increment(1);
-        self.leader(&opened, &saved, saved.broadcast, None, Ahead::default()).run(&mut opened, events).await
+        self.leader(&opened, &saved, saved.broadcast, None, Vec::new()).run(&mut opened, events).await
     }
 
     /// Continues the saved log, provided that the source passes the proof of continuity.
@@ -465,7 +464,7 @@ impl Election {
         saved: &SavedLog,
         head: Position,
         proof: Option<Proof>,
-        ahead: Ahead,
+        ahead: Vec<IncarnationStart>,
     ) -> Leader {
         let (config, session) = (self.config.clone(), opened.session.clone());
         Leader::new(config, session, self.log.resume(saved, head), self.phase.clone(), saved, proof, ahead)

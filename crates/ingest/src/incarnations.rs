@@ -38,7 +38,7 @@ pub struct Timekeeper {
     longest_gap: Duration,
     /// The latest stretch of the source's time in which its clock has been heard with no gap.
     heard: Range<i64>,
-    pub last_reading: Option<i64>,
+    last_reading: Option<i64>,
     /// An instant, and the latest time that the source's clock can then have shown if it has not jumped since. A reading
     /// that is delayed only seems earlier, so no pause or backlog looks like a jump.
     compared: Option<(Instant, i64)>,
@@ -137,22 +137,13 @@ pub async fn goes_on(session: &dyn SourceSession, saved: &SavedLog) -> Result<bo
     Ok(saved.was_heard && is_same_run && starts.last().is_none_or(|start| start.incarnation == current))
 }
 
-/// What lies beyond the end of the saved log.
-#[derive(Default)]
-pub struct Ahead {
-    /// The incarnations that begin there, in order.
-    pub starts: Vec<IncarnationStart>,
-    /// No earlier leader took a reader past here.
-    pub limit: Position,
-    /// Whether a leader was there up to the first of `starts`. After a crash of the source, that may be only a bound.
-    pub was_led: bool,
-}
-
-/// It begins a new incarnation if it must.
-pub async fn ahead(session: &dyn SourceSession, saved: &SavedLog) -> Result<Ahead, IngestError> {
+/// The incarnations that begin beyond the end of the saved log, in order. It begins a new one if it must.
+pub async fn ahead(
+    session: &dyn SourceSession,
+    saved: &SavedLog,
+) -> Result<Vec<IncarnationStart>, IngestError> {
     let Checkpoint { epoch, position, catalog } = &saved.checkpoint;
     let RestartRecord { mut starts, broadcast_limit, is_same_run } = session.restart_record(saved).await?;
-    let was_led = is_same_run && starts.last().is_none_or(|it| it.incarnation == catalog.lineage.current());
     if !((saved.was_heard || planted!("memory-restore-unnoticed")) && is_same_run) {
         let end = broadcast_limit.unwrap_or(saved.broadcast.max(saved.anchor.position));
         let after = starts.last().map_or(end, |last| end.max(last.after));
@@ -161,6 +152,5 @@ pub async fn ahead(session: &dyn SourceSession, saved: &SavedLog) -> Result<Ahea
     let passed = starts.iter().position(|start| start.incarnation == catalog.lineage.current());
     let ahead = starts.into_iter().skip(passed.map_or(0, |index| index + 1));
     // A restore may go back to between the anchor and the saved position. Neither history has a transaction there.
-    let starts = ahead.map(|start| IncarnationStart { after: start.after.max(*position), ..start }).collect();
-    Ok(Ahead { starts, limit: broadcast_limit.unwrap_or_default(), was_led })
+    Ok(ahead.map(|start| IncarnationStart { after: start.after.max(*position), ..start }).collect())
 }

@@ -6,10 +6,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::StreamExt;
 use metrics::{counter, gauge, histogram};
-use sv_model::{Batch, Change, Checkpoint, Clock, Position, planted};
+use sv_model::{Batch, Change, Checkpoint, Clock, Position, TableId, planted};
 use sv_ports::{
-    Anchor, CatalogEvent, IncarnationStart, OpenedSource, Publisher, SavedLog, SourceEvent, SourceSession,
-    watch,
+    Anchor, IncarnationStart, OpenedSource, Publisher, SavedLog, SourceEvent, SourceSession, watch,
 };
 use sv_sort::Sorter;
 use tokio::task::{JoinSet, yield_now};
@@ -18,10 +17,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::Config;
 use crate::acknowledgements::Acknowledgements;
 use crate::batcher::Batcher;
-use crate::clock::{LocalCommit, is_lapse};
 use crate::continuity::{Discontinuity, Proof};
 use crate::election::{StepDown, next_events};
-use crate::incarnations::{self, Ahead, Timekeeper};
+use crate::incarnations::{self, Timekeeper};
 use crate::ingester::Phase;
 use crate::leadership::Leadership;
 use crate::netting::{Changes, Netting};
@@ -56,13 +54,6 @@ pub struct Leader {
     /// The storing of one of those times. If that succeeds, it gives a position to which the slot may move.
     keeping_time: JoinSet<Option<Position>>,
     clock: Clock,
-    last_local: LocalCommit,
-    /// Readers may have all that is up to here from earlier leaders, if only the first part of the last transaction.
-    inherited: Position,
-    /// [`Ahead::limit`]. A reader may have heard more of the last leader than this one did.
-    inherited_limit: Position,
-    /// [`Ahead::was_led`].
-    was_led: bool,
     netting: Netting,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
@@ -83,7 +74,7 @@ impl Leader {
         phase: watch::Sender<Phase>,
         saved: &SavedLog,
         proof: Option<Proof>,
-        Ahead { starts, limit, was_led }: Ahead,
+        starts: Vec<IncarnationStart>,
     ) -> Leader {
         let Checkpoint { epoch, position, catalog } = saved.checkpoint.clone();
         let netting = Netting::new(catalog, config.transaction_memory_bytes, config.spill_directory.clone());
@@ -110,10 +101,6 @@ impl Leader {
             replicated_times,
             keeping_time: JoinSet::new(),
             clock: saved.clock,
-            last_local: LocalCommit { time: saved.clock.0.unwrap_or_default(), read_at: Instant::now() },
-            inherited: saved.broadcast.max(saved.anchor.position),
-            inherited_limit: limit,
-            was_led,
             open: None,
             last_batch: Instant::now(),
             alive: false,
@@ -205,24 +192,22 @@ impl Leader {
                     let logged = |proof: &Proof| if is_saved && proof.awaits(sent) { sent } else { anchor };
                     self.prove(|proof| proof.transaction(logged(proof))).await?;
                     self.end_incarnation_at_gap(anchor, origin).await?;
-                    if origin == Origin::Local {
-                        self.last_local = LocalCommit { time: anchor.committed_at, read_at: Instant::now() };
-                    } else {
-                        if let Origin::Replicated(Some(time)) = origin {
-                            self.last_local.time = time;
-                        }
-                        self.end_incarnation_at_lapse(sent).await?;
+                    if origin != Origin::Local {
                         self.keep_time_if_due(sent);
                     }
-                    self.begin(anchor, origin).await?;
+                    self.begin(anchor, origin);
                 }
                 SourceEvent::Change(change, written_at) if self.open.is_some() => {
+                    self.note_write(change.table);
                     self.netting.change(change, written_at)?
                 }
                 SourceEvent::CatalogEvent(catalog_event) if self.open.is_some() => {
                     self.netting.catalog_event(catalog_event)
                 }
-                SourceEvent::Sorted(changes) if self.open.is_some() => self.netting.sorted(changes),
+                SourceEvent::Sorted(changes) if self.open.is_some() => {
+                    changes.first_writes().keys().for_each(|table| self.note_write(*table));
+                    self.netting.sorted(changes)
+                }
                 SourceEvent::Commit => self.commit().await?,
                 SourceEvent::Progress(position) if self.open.is_none() => {
                     self.acknowledgements.progress(position);
@@ -310,43 +295,22 @@ impl Leader {
         let gap = self.timekeeper.gap_before(next, origin, self.batcher.frontier());
         if let Some(after) = gap.filter(|_| self.starts.is_empty()) {
             tracing::info!(%after, "the source's time has a gap, which a restore could explain");
-            self.end_incarnation(after).await?;
+            let Leadership { session, epoch, .. } = &*self.leadership;
+            self.timekeeper.settle(session.head().await?);
+            self.starts.push(incarnations::begin(&**session, *epoch, after).await?);
+            // This also waits until the standbys know of the incarnation.
+            session.record_broadcast_limit().await?;
         }
         Ok(())
     }
 
-    /// `self.clock` cannot tell, since it changes only with the source's own commits.
-    fn has_clock(&self) -> bool {
-        self.netting.catalog().tables.contains_key(&Clock::TABLE)
-    }
-
-    /// Has the [clock](crate::clock) stop at a replicated transaction that may have committed long after its last tick.
-    async fn end_incarnation_at_lapse(&mut self, next: Anchor) -> Result<(), StepDown> {
-        let after = self.batcher.frontier().max(self.inherited);
-        let is_soon = |sent_at| self.leadership.is_soon_after(self.last_local, sent_at);
-        if !self.has_clock() || next.position <= after || self.timekeeper.last_reading.is_none_or(is_soon) {
-            return Ok(());
+    fn note_write(&mut self, table: TableId) {
+        if let Some((_, Origin::Replicated(_))) = self.open {
+            self.netting.note_replicated(table);
         }
-        // If a leader was there up to an end that is already named, it kept time, and an earlier end would make all its
-        // clients refetch. But it may have stalled, so the publisher's time is heard too.
-        let is_late = !self.was_led || is_lapse(self.last_local.time, next.committed_at);
-        if self.starts.first().is_none_or(|named| next.position <= named.after && is_late) {
-            tracing::info!(%after, "nobody kept time while rows were replicated, so queries with now() refetch");
-            self.end_incarnation(after).await?;
-        }
-        Ok(())
     }
 
-    /// `after` must be before any end that is already named.
-    async fn end_incarnation(&mut self, after: Position) -> Result<(), StepDown> {
-        let Leadership { session, epoch, .. } = &*self.leadership;
-        self.timekeeper.settle(session.head().await?);
-        self.starts.insert(0, incarnations::begin(&**session, *epoch, after).await?);
-        // This also waits until the standbys know of the incarnation.
-        Ok(session.record_broadcast_limit().await?)
-    }
-
-    async fn begin(&mut self, anchor: Anchor, origin: Origin) -> Result<(), StepDown> {
+    fn begin(&mut self, anchor: Anchor, origin: Origin) {
         self.open = (anchor.position > self.batcher.frontier()).then_some((anchor, origin));
         self.acknowledgements.begin(anchor.position, origin);
         self.netting.begin(anchor.position);
@@ -355,17 +319,7 @@ impl Leader {
         if passed > 0 {
             self.netting.begin_incarnation(self.starts[0].after, self.starts[passed - 1].incarnation);
             self.starts.drain(..passed);
-            if origin != Origin::Local && self.has_clock() {
-                // A reader that an earlier leader took past here misses the stop. A further incarnation gives it the
-                // catalog before anything that came after that leader, and the join keeps it from waiting for ever.
-                if self.starts.is_empty() && anchor.position <= self.inherited_limit {
-                    self.end_incarnation(self.inherited_limit).await?;
-                }
-                self.leadership.session.emit(Some(CatalogEvent::Joined(Clock::table()))).await?;
-                self.netting.catalog_event(CatalogEvent::Left(Clock::TABLE));
-            }
         }
-        Ok(())
     }
 
     async fn commit(&mut self) -> Result<(), StepDown> {

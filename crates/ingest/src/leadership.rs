@@ -73,8 +73,6 @@ pub struct Leadership {
     pub fills: Mutex<Fills>,
     pub omissions: Omissions,
     pub shapes: KeptShapes,
-    /// When this leader committed its latest ticks, by the source's clock.
-    pub ticks: Mutex<Vec<std::ops::Range<i64>>>,
     config: Arc<Config>,
     pub(crate) published: watch::Receiver<Published>,
     flush_through: watch::Sender<Position>,
@@ -108,7 +106,6 @@ impl Leadership {
             fills: Mutex::default(),
             omissions: Omissions::default(),
             shapes: KeptShapes::default(),
-            ticks: Mutex::default(),
             flush_through: watch::Sender::default(),
             joins: SingleFlight::default(),
             key_revisions: SingleFlight::default(),

@@ -72,6 +72,13 @@ impl Netting {
         catalog_events::fold(self.catalog_mut(), catalog_event, position);
     }
 
+    /// The open transaction is replicated, and writes to the table. The source may have yet to say that one could.
+    pub fn note_replicated(&mut self, table: TableId) {
+        if !self.catalog.replicated.contains(&table) {
+            self.catalog_mut().replicated.insert(table);
+        }
+    }
+
     fn catalog_mut(&mut self) -> &mut Catalog {
         if let Some(only) = self.only.take() {
             self.push(only);

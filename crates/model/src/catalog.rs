@@ -31,6 +31,10 @@ pub struct Catalog {
     pub named_shapes: Vec<Arc<ShapesVersion>>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub policies: Arc<Policies>,
+    /// The tables that replication from another database can write, followed or not. Its commits have no time by this
+    /// database's clock, so a query with `now()` may not read them.
+    #[serde(rename = "!replicated", default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub replicated: BTreeSet<TableId>,
     #[serde(flatten)]
     pub unknown: UnknownFields,
 }

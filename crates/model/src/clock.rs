@@ -2,7 +2,8 @@
 //!
 //! The clock reads the latest time at which a transaction has committed, rounded down to a second. So it is a function of the
 //! log alone, and never goes back. It *ticks* with the first commit of each second, however late that is read.
-//! A transaction that was replicated from another database has that one's time, and does not count.
+//! A transaction that was replicated from another database has that one's time, and does not count. A query that uses
+//! the clock is therefore refused the [tables that such transactions write](Catalog::replicated).
 //! To all but the leader it is an ordinary table of one row, which has a history and is read as any other. Postgres has
 //! no such table.
 

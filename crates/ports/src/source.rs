@@ -1,6 +1,6 @@
 //! The database, as ingest sees it. Postgres implements this, and so do the simulation and the log producer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -42,6 +42,8 @@ pub enum CatalogEvent {
     ZoneChanged(Option<String>),
     /// Sets [`sv_model::Catalog::policies`].
     PoliciesChanged(Arc<sv_model::Policies>),
+    /// Sets [`sv_model::Catalog::replicated`].
+    ReplicatedChanged(BTreeSet<TableId>),
 }
 
 /// What a migration changed without streaming it.

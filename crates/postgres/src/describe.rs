@@ -1,8 +1,10 @@
 //! Describes tables as they would be if they joined, and collations, so that a query can be planned with no engine running.
 
+use std::collections::BTreeSet;
+
 use serde::de::DeserializeOwned;
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Table, TableName};
+use sv_model::{Table, TableId, TableName};
 use sv_ports::IngestError;
 
 use crate::client::Connection;
@@ -107,6 +109,11 @@ impl Describer {
     /// The zone of a session whose role has none of its own, unless that is UTC.
     pub async fn default_zone(&mut self) -> Result<Option<String>, IngestError> {
         Ok(crate::zone::find_default(&mut self.0).await?)
+    }
+
+    /// What is known of [`sv_model::Catalog::replicated`] without reading the log.
+    pub async fn replicated(&mut self) -> Result<BTreeSet<TableId>, IngestError> {
+        Ok(crate::origins::subscribed(&mut self.0).await?.unwrap_or_default())
     }
 
     /// See [`sv_model::Catalog::policies`].

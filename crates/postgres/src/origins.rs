@@ -1,4 +1,4 @@
-//! Whether a transaction that comes in blocks was replicated from another database.
+//! Which tables replication from another database can write, and whether a transaction that comes in blocks was replicated.
 //!
 //! Postgres goes by such a transaction's first change, and a change to the catalog never has an origin. So a first block
 //! that names no origin proves nothing, unless its first change is a row. If a replicated transaction could have written
@@ -8,11 +8,20 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use sv_model::{Position, TableId, Xid};
+use sv_ports::CatalogEvent;
 
 use crate::catalog_check;
-use crate::client::array;
+use crate::client::{Connection, array};
+use crate::config::Target;
 use crate::error::Result;
 use crate::session::SessionState;
+
+/// A role that may not read the lists must assume that replication can write to any table.
+const MAY_READ: &str = "SELECT to_json(has_table_privilege('pg_replication_origin', 'SELECT') \
+    AND has_table_privilege('pg_subscription_rel', 'SELECT'))";
+const CAN_WRITE: &str = include_str!("../sql/origins.sql");
+/// No subscription has it, so it can be written only if every table can.
+const NO_TABLE: &str = "{0}";
 
 /// What a transaction's blocks have shown of its origin.
 pub enum Evidence {
@@ -64,10 +73,39 @@ impl StreamedOrigins {
 
 /// Whether a replicated transaction can have written rows to all of the tables.
 pub async fn can_write(session: &SessionState, tables: &BTreeSet<TableId>) -> Result<bool> {
-    // A role that may not read the lists must assume so.
-    let may_read = "SELECT to_json(has_table_privilege('pg_replication_origin', 'SELECT') \
-        AND has_table_privilege('pg_subscription_rel', 'SELECT'))";
     let tables = array(tables.iter().map(|table| table.0.to_string()));
-    Ok(!catalog_check::call::<bool>(session, may_read, &[]).await?
-        || catalog_check::call(session, include_str!("../sql/origins.sql"), &[&tables]).await?)
+    Ok(!catalog_check::call::<bool>(session, MAY_READ, &[]).await?
+        || catalog_check::call(session, CAN_WRITE, &[&tables]).await?)
+}
+
+/// The tables that subscriptions write to, if the role may read that.
+pub async fn subscribed(connection: &mut Connection) -> Result<Option<BTreeSet<TableId>>> {
+    match connection.json(MAY_READ, &[]).await? {
+        true => connection.json(include_str!("../sql/subscribed.sql"), &[]).await,
+        false => Ok(None),
+    }
+}
+
+/// The [`subscribed`] tables. Another tool or a trigger can write to any table, so while there is one, the
+/// result keeps those that are `known`. The leader adds a table to them when a replicated transaction writes to it.
+async fn replicated(
+    connection: &mut Connection,
+    target: &Target,
+    known: &BTreeSet<TableId>,
+) -> Result<BTreeSet<TableId>> {
+    let Some(mut tables) = subscribed(connection).await? else { return Ok(known.clone()) };
+    if !tables.is_superset(known) && connection.json(&target.sql(CAN_WRITE), &[NO_TABLE]).await? {
+        tables.extend(known);
+    }
+    Ok(tables)
+}
+
+/// Brings [`sv_model::Catalog::replicated`] up to date.
+pub async fn check(connection: &mut Connection, session: &SessionState) -> Result<()> {
+    let catalog = session.catalog.borrow().clone().unwrap_or_default();
+    let tables = replicated(connection, &session.target, &catalog.replicated).await?;
+    if tables == catalog.replicated {
+        return Ok(());
+    }
+    session.announce(connection, CatalogEvent::ReplicatedChanged(tables)).await
 }

@@ -250,6 +250,7 @@ impl SessionState {
 
     /// See [`SourceSession::announce_rules`]. Returns false if a lock kept it from reading them all.
     pub async fn check_rules(&self, connection: &mut Connection) -> Result<bool> {
+        answered(crate::origins::check(connection, self)).await?;
         answered(crate::policies::check(connection, self)).await
     }
 

@@ -58,6 +58,13 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// A [replicated](Catalog::replicated) table that it or its relations read, if any of them uses `now()`.
+    pub fn replicated_table_beside_clock<'c>(&self, catalog: &'c Catalog) -> Option<&'c Arc<Table>> {
+        let selects = || self.with_relations().flat_map(|plan| &plan.selects);
+        let replicated = selects().find(|it| catalog.replicated.contains(&it.table))?;
+        catalog.tables.get(&replicated.table).filter(|_| selects().any(Select::is_clock))
+    }
+
     pub const OUTER: SelectId = 0;
 
     /// Whether either plan can be run in place of the other, with the other's constants.

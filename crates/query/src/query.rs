@@ -295,7 +295,15 @@ impl Query {
     pub fn plan(&self, catalog: &Catalog, collations: &Collations) -> Result<(Plan, Params), QueryError> {
         let own = self.plan_own_rows(catalog, collations)?;
         own.0.check_clients_times().map_err(QueryError::about("where"))?;
-        relations::plan(own, &self.0.relations, catalog, collations)
+        let planned = relations::plan(own, &self.0.relations, catalog, collations)?;
+        match planned.0.replicated_table_beside_clock(catalog) {
+            Some(table) => Err(QueryError::about("where")(format!(
+                "now() cannot be used with {}, since replication writes to it and those commits have no time by this \
+                database's clock: sync from the publisher, or have a job change the rows when they are due",
+                table.name
+            ))),
+            None => Ok(planned),
+        }
     }
 
     pub(crate) fn plan_own_rows(
@@ -426,7 +434,12 @@ impl Query {
             (id, Arc::new(table))
         });
         self.plan(
-            &Catalog { tables: tables.collect(), zone: catalog.zone.clone(), ..Catalog::default() },
+            &Catalog {
+                tables: tables.collect(),
+                zone: catalog.zone.clone(),
+                replicated: catalog.replicated.clone(),
+                ..Catalog::default()
+            },
             collations,
         )
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sv_ingest::{Config, Ingester};
 use sv_model::{Arrangement, Clock, CommitTime, Position};
-use sv_ports::{Ingest, SourceEvent};
+use sv_ports::{CatalogEvent, Ingest, SourceEvent};
 use tokio::time::{Instant, sleep};
 
 use crate::database::*;
@@ -121,59 +121,43 @@ async fn use_clock(world: &World, leader: &impl Ingest) -> Position {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_clock_stops_before_what_was_replicated_while_nobody_kept_time() {
-    for publishers_time in [0, 10_005, 20_000].map(seconds) {
-        for (is_leader_lost, has_local_commit) in [(true, false), (true, true), (false, false)] {
-            let (world, leader, reader) = World::running(config()).await;
-            reader.reach(use_clock(&world, &*leader).await).await;
-            let leader = (!is_leader_lost).then_some(leader);
-            world.database.set(|state| state.refuses_commits = true);
-            if has_local_commit {
-                world.database.commit([]);
-            }
-            sleep(seconds(5)).await;
-            let late = world.database.apply(publishers_time, [write("", "1 late")]);
-            world.database.set(|state| state.refuses_commits = false);
-            let _leader = leader.unwrap_or_else(|| world.ingester());
-            let catalog = reader.transaction(late).await.catalog;
-            assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)));
-            assert_eq!(reader.epochs(), 1);
+async fn a_table_counts_as_replicated_from_the_first_replicated_write_with_or_without_a_leader() {
+    for (is_leader_lost, crashes) in [(false, false), (true, false), (true, true)] {
+        let (world, leader, reader) = World::running(config()).await;
+        reader.reach(use_clock(&world, &*leader).await).await;
+        reader.reach(world.database.commit([write("", "1 local")])).await;
+        assert!(reader.seen().catalog.replicated.is_empty());
+        let leader = (!is_leader_lost).then_some(leader);
+        world.database.set(|state| state.refuses_commits = true);
+        sleep(millis(1800)).await;
+        let late = world.database.apply(millis(10_001_800), [write("", "2 late")]);
+        world.database.set(|state| state.refuses_commits = false);
+        if crashes {
+            world.database.set(|state| (state.broadcast_limit, state.recorder) = (state.head, None));
         }
+        let _leader = leader.unwrap_or_else(|| world.ingester());
+        assert_marked(&reader, late).await;
+        assert_eq!(reader.epochs(), 1);
     }
 }
 
-/// Replicates a row at the end of an outage, and checks that it does not go by the time at the start.
-async fn replicate_before_a_crash(publishers_time: u64) {
+/// Fails unless the catalog under which the reader got the transaction has its table as replicated.
+async fn assert_marked(reader: &Reader, position: Position) {
+    let table = reader.transaction(position).await.changes[0].table;
+    let seen = reader.seen();
+    let earlier = seen.transactions.iter().filter(|it| it.position <= position);
+    let catalog = earlier.filter_map(|it| it.catalog.as_ref()).next_back().unwrap();
+    assert!(catalog.replicated.contains(&table), "the row goes by a stale clock");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_clock_starts_again_when_a_table_is_no_longer_replicated() {
     let (world, leader, reader) = World::running(config()).await;
     reader.reach(use_clock(&world, &*leader).await).await;
-    drop(leader);
-    sleep(seconds(5)).await;
-    let late = world.database.apply(seconds(publishers_time), [write("", "1 late")]);
-    world.database.set(|state| (state.broadcast_limit, state.recorder) = (state.head, None));
-    let _leader = world.ingester();
-    let catalog = reader.transaction(late).await.catalog;
-    assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_clock_stops_although_a_crash_of_the_source_hides_when_the_leader_left() {
-    replicate_before_a_crash(10_005).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_crash_and_a_publishers_slow_clock_hide_no_lapse() {
-    replicate_before_a_crash(10_000).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the clock is stale")]
-async fn known_issue_a_lapse_of_under_two_seconds_is_noticed() {
-    let (world, leader, reader) = World::running(config()).await;
-    reader.reach(use_clock(&world, &*leader).await).await;
-    world.database.set(|state| state.refuses_commits = true);
-    sleep(millis(1800)).await;
-    let late = reader.transaction(world.database.apply(millis(10_001_800), [write("", "1 late")])).await;
-    assert!(late.catalog.is_some() || late.changes[0].table == Clock::TABLE, "the clock is stale");
+    reader.reach(world.database.apply(seconds(5), [write("", "1 a")])).await;
+    let end = world.database.commit([SourceEvent::CatalogEvent(CatalogEvent::ReplicatedChanged([].into()))]);
+    let catalog = reader.transaction(end).await.catalog.unwrap();
+    assert!(catalog.replicated.is_empty() && catalog.tables[&Clock::TABLE].schema_version == end);
 }
 
 #[tokio::test(start_paused = true)]
@@ -260,8 +244,7 @@ async fn an_outage_needs_no_incarnation_for_each_replicated_transaction() {
     let _leader = world.ingester();
     reader.reach(last).await;
     let catalogs = Vec::from_iter(reader.seen().transactions.iter().filter_map(|it| it.catalog.clone()));
-    // One is the new leader's, and the other stops the clock.
-    assert!(catalogs.windows(2).filter(|pair| pair[0].lineage != pair[1].lineage).count() <= 2);
+    assert!(catalogs.windows(2).filter(|pair| pair[0].lineage != pair[1].lineage).count() <= 1);
 }
 
 /// Fails if the reader's catalog has a clock that no longer ticks.
@@ -314,22 +297,10 @@ async fn fail_over_behind_the_reader(crashes: bool) -> (World, Arc<Ingester>, Re
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the clock is stale")]
-async fn known_issue_a_reader_that_is_past_where_the_clock_stops_is_told_although_the_source_crashes() {
-    let (_world, _leader, reader, late) = fail_over_behind_the_reader(true).await;
-    let catalog = reader.transaction(late).await.catalog;
-    assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_reader_that_is_past_where_the_clock_stops_is_not_left_with_a_frozen_one() {
-    let (_world, _leader, reader, _) = fail_over_behind_the_reader(false).await;
-    assert_no_frozen_clock(&reader).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_reader_that_is_past_where_the_clock_stops_is_told_before_any_late_row() {
-    let (_world, _leader, reader, late) = fail_over_behind_the_reader(false).await;
-    let catalog = reader.transaction(late).await.catalog;
-    assert!(catalog.is_some_and(|it| !it.tables.contains_key(&Clock::TABLE)), "the clock is stale");
+async fn a_reader_that_heard_more_than_the_next_leader_knows_that_the_table_is_replicated() {
+    for crashes in [false, true] {
+        let (_world, _leader, reader, late) = fail_over_behind_the_reader(crashes).await;
+        assert_marked(&reader, late).await;
+        assert_no_frozen_clock(&reader).await;
+    }
 }

@@ -1,11 +1,11 @@
 //! Plans queries against the database's tables as they are now, whether or not the engine follows them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Catalog, Clock, SourceHistory, Table, TableName};
+use sv_model::{Catalog, Clock, SourceHistory, Table, TableId, TableName};
 use sv_ports::{Ingest, IngestError};
 use sv_postgres::{Config, Describer};
 use sv_query::{
@@ -34,6 +34,7 @@ pub trait Database: Send {
         id: &CollationId,
     ) -> impl Future<Output = Result<CollationReport, IngestError>> + Send;
     fn zone(&mut self) -> impl Future<Output = Result<Option<String>, IngestError>> + Send;
+    fn replicated(&mut self) -> impl Future<Output = Result<BTreeSet<TableId>, IngestError>> + Send;
 }
 
 impl Database for Describer {
@@ -47,6 +48,10 @@ impl Database for Describer {
 
     async fn zone(&mut self) -> Result<Option<String>, IngestError> {
         Describer::zone(self).await
+    }
+
+    async fn replicated(&mut self) -> Result<BTreeSet<TableId>, IngestError> {
+        Describer::replicated(self).await
     }
 }
 
@@ -68,6 +73,10 @@ impl Database for (Serve, Arc<dyn Ingest + '_>) {
 
     async fn zone(&mut self) -> Result<Option<String>, IngestError> {
         Ok(self.0.catalog().zone.clone())
+    }
+
+    async fn replicated(&mut self) -> Result<BTreeSet<TableId>, IngestError> {
+        Ok(self.0.catalog().replicated.clone())
     }
 }
 
@@ -118,6 +127,7 @@ impl<D: Database> Schema<D> {
             }
         }
         self.catalog.zone = self.database.zone().await?;
+        self.catalog.replicated = self.database.replicated().await?;
         loop {
             let id = {
                 let collations = Collations::new(self.collations.clone());

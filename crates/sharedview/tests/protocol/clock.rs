@@ -177,3 +177,59 @@ async fn a_filter_has_the_zone_of_a_new_session_whatever_another_connection_sets
     let page = world.shape(&format!("table=shares&offset=-1&where={}", encoded(filter))).await;
     assert_eq!(ids(&page.messages()), [2]);
 }
+
+#[tokio::test]
+async fn now_is_refused_with_a_table_for_as_long_as_replication_can_write_to_it() -> anyhow::Result<()> {
+    use crate::shape_changes::{file_of, rows, user};
+
+    let (publisher, postgres) = (Postgres::start().await?, Postgres::start().await?);
+    let tables = "CREATE TABLE notes (id int PRIMARY KEY); CREATE TABLE copies (id int PRIMARY KEY);
+        CREATE TABLE passes (id int PRIMARY KEY, until timestamptz); INSERT INTO passes VALUES (1, now() + '1 day')";
+    publisher.execute(&format!("{tables}; CREATE PUBLICATION p FOR TABLE notes")).await?;
+    let copying = "CREATE FUNCTION copy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.copies VALUES (NEW.id); RETURN NEW; END';
+        CREATE TRIGGER copy AFTER INSERT ON notes FOR EACH ROW EXECUTE FUNCTION copy(); ALTER TABLE notes ENABLE ALWAYS TRIGGER copy";
+    postgres.execute(&format!("{tables}; {copying}")).await?;
+    let guarded = |table| {
+        format!(
+            "shapes.{table} = {{ table = '{table}', where = 'id IN (SELECT p.id FROM passes p WHERE p.until > now())' }}\n"
+        )
+    };
+    let (_file, flags) =
+        file_of(&(["notes", "copies", "passes"].map(guarded).concat() + "shapes.all.table = 'notes'"))?;
+    let mut engine = sv_testbed::Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    let answers = async |engine: &sv_testbed::Engine, shape: &str, status: u16| {
+        sv_testbed::eventually(shape, crate::client::PATIENCE, async || {
+            let page = user(engine).get(&format!("/v1/shapes/{shape}?offset=-1")).await;
+            anyhow::ensure!(
+                page.status == status && (status == 200 || page.text().contains("replication writes")),
+                "{}",
+                page.text()
+            );
+            Ok(page)
+        })
+        .await
+    };
+    let (notes, copies) = (answers(&engine, "notes", 200).await?, answers(&engine, "copies", 200).await?);
+    let url = publisher.url();
+    postgres
+        .execute(&format!("CREATE SUBSCRIPTION s CONNECTION '{url}' PUBLICATION p WITH (copy_data = false)"))
+        .await?;
+    answers(&engine, "notes", 400).await?;
+
+    // No list names the table that the trigger writes to, so only the write itself shows it.
+    let mut events = user(&engine).events("/v1/shapes/copies?", &copies).await;
+    publisher.execute("INSERT INTO notes VALUES (1)").await?;
+    assert_eq!(events.rest().await, [0; 0]);
+    for _ in 0..2 {
+        answers(&engine, "copies", 400).await?;
+        answers(&engine, "passes", 200).await?;
+        assert_eq!((rows(&engine, "passes").await?, rows(&engine, "all").await?), (vec![1], vec![1]));
+        engine.restart().await?;
+    }
+
+    postgres.execute("DROP SUBSCRIPTION s").await?;
+    answers(&engine, "notes", 200).await?;
+    assert_eq!(rows(&engine, "copies").await?, [1]);
+    assert_eq!(user(&engine).get(&format!("/v1/shapes/notes?{}", notes.place())).await.status, 409);
+    Ok(())
+}
