@@ -37,3 +37,13 @@ We built a version that connects afresh for every reading of the position. It cl
 Another model read the change and found nothing beyond what is left above. It did not test the window on the real system.
 
 A second model read the rule for idle slots, and found no fault. A slot that has been idle for days costs the ten minutes of extra connections at each change of leader too.
+
+## A primary with no trace of the promotion
+
+The leader now also connects afresh for any new stream whose user may have been let in since it last did, whatever the primary says of its standbys. That is a token issued since then, give or take 5 s, a token with no `iat`, or a proxy's request. Such checks begin at least 50 ms apart and are shared, so a host gets at most 20 connections a second from them, however many clients there are. A lone stream waits only for a connection, and in a crowd each also waits for the next check. We did not measure that wait.
+
+The count of standbys stays, because it also covers old tokens, such as that of a member whom the new primary has removed.
+
+What remains is a new primary that the leader cannot reach or resolve, and an issuer that backdates `iat`.
+
+The tests are in [`old_primary.rs`](../../crates/sharedview/tests/protocol/old_primary.rs), and the expected failure in `handovers.rs` is now an ordinary test.

@@ -115,6 +115,10 @@ impl Ingest for Cluster {
         ask_position(self, NodeRequest::Head).await
     }
 
+    async fn head_of_primary(&self) -> Result<Position, IngestError> {
+        ask_position(self, NodeRequest::HeadOfPrimary).await
+    }
+
     async fn confirmed_head(&self) -> Result<Position, IngestError> {
         ask_position(self, NodeRequest::ConfirmedHead).await
     }

@@ -49,6 +49,7 @@ pub enum NodeRequest {
     Head,
     ConfirmedHead,
     ClockRange(std::time::Duration),
+    HeadOfPrimary,
     Snapshot,
     /// It has a reply for each part.
     Fill(FillRequest),
@@ -74,8 +75,9 @@ pub enum NodeRequest {
 impl NodeRequest {
     /// What to ask instead of a node whose build is too old to read this request.
     pub fn fallback(&self) -> Option<NodeRequest> {
-        // Such a leader omits no column, so any position will do. Nor can it confirm its head.
-        matches!(self, NodeRequest::UseColumns(_) | NodeRequest::ConfirmedHead).then_some(NodeRequest::Head)
+        // Such a leader omits no column, so any position will do. Nor can it confirm its head or its primary.
+        matches!(self, NodeRequest::UseColumns(_) | NodeRequest::ConfirmedHead | NodeRequest::HeadOfPrimary)
+            .then_some(NodeRequest::Head)
     }
 
     /// What to answer if the reply is over [`MAX_FRAME_BYTES`]. A client that refetches no longer needs that part of the
@@ -112,6 +114,7 @@ impl NodeRequest {
             | NodeRequest::Hears
             | NodeRequest::Reaches(_)
             | NodeRequest::Head
+            | NodeRequest::HeadOfPrimary
             | NodeRequest::Snapshot
             | NodeRequest::ClockRange(_)
             | NodeRequest::ConfirmedHead => Priority::Move,

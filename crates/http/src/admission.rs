@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::access::crossing::{Crossings, check_outside};
 use crate::access::gate::Gate;
 use crate::access::holder::Holder;
+use crate::access::newcomers::PrimaryConfirmed;
 use crate::access::offset_age::OffsetAges;
 use crate::access::quota::Meter;
 use crate::access::rules::Grant;
@@ -31,6 +32,7 @@ pub struct Admission {
     pub offset_ages: OffsetAges,
     pub client_names: ClientNames,
     crossings: Crossings,
+    primary_confirmed: PrimaryConfirmed,
     /// It turns true when the node shuts down, and every live response must end.
     page_memory: Arc<PageMemory>,
 }
@@ -44,6 +46,7 @@ impl Admission {
             offset_ages,
             client_names: ClientNames::default(),
             crossings: Crossings::default(),
+            primary_confirmed: PrimaryConfirmed::default(),
             gate,
             serve,
         }
@@ -73,10 +76,8 @@ impl Admission {
         subscription: &Subscription,
         holder: Option<&Holder>,
     ) -> Result<(), Refusal> {
-        match holder {
-            Some(_) => Box::pin(self.serve.pass_source(subscription.identity().epoch)).await,
-            None => Ok(()),
-        }
+        let (Some(holder), epoch) = (holder, subscription.identity().epoch) else { return Ok(()) };
+        Box::pin(self.primary_confirmed.pass_source(&self.serve, epoch, holder.issued_at)).await
     }
 
     /// The checks of an offset that admission leaves out: its handle's seal, its age, and any lapse of access.

@@ -217,6 +217,10 @@ impl Ingest for Ingester {
         self.call(Leadership::visible_head).await
     }
 
+    async fn head_of_primary(&self) -> Result<Position, IngestError> {
+        self.call(Leadership::head_of_primary).await
+    }
+
     async fn confirmed_head(&self) -> Result<Position, IngestError> {
         let (own, head) =
             self.call(|it| async move { Ok(((it.epoch, it.server), it.head().await?)) }).await?;

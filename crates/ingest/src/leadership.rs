@@ -17,8 +17,8 @@ use sv_model::{
     SourceHistory, Table, TableId, TableName,
 };
 use sv_ports::{
-    CatalogEvent, IngestError, Outage, SavedLog, SharedReading, SingleFlight, SourceServer, SourceSession,
-    SourceSnapshot, watch,
+    CatalogEvent, IngestError, Outage, PRIMARY_CHECK_INTERVAL, SavedLog, SharedReading, SingleFlight,
+    SourceServer, SourceSession, SourceSnapshot, watch,
 };
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -88,6 +88,7 @@ pub struct Leadership {
     usage: Mutex<Usage>,
     head: SharedReading<Result<Position, IngestError>>,
     visible_head: SharedReading<Result<Position, IngestError>>,
+    primary_check: SharedReading<Result<(), IngestError>>,
     snapshot: SharedReading<Result<SourceSnapshot, IngestError>>,
     /// The latest head that anybody was given.
     given_head: watch::Sender<Position>,
@@ -117,6 +118,7 @@ impl Leadership {
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
             visible_head: SharedReading::for_crowd(HEAD_INTERVAL, HEAD_CROWD),
+            primary_check: SharedReading::new(PRIMARY_CHECK_INTERVAL),
             snapshot: SharedReading::new(HEAD_INTERVAL),
             given_head: watch::Sender::default(),
             given_visible_head: watch::Sender::default(),
@@ -391,6 +393,13 @@ impl Leadership {
             Ok(head)
         };
         self.visible_head.get(read).await
+    }
+
+    pub async fn head_of_primary(self: Arc<Self>) -> Result<Position, IngestError> {
+        let leadership = self.clone();
+        let check = async move { leadership.while_leading(leadership.session.confirm_primary()).await };
+        let (checked, head) = join(self.primary_check.get(check), self.clone().visible_head()).await;
+        checked.and(head)
     }
 
     pub async fn snapshot(self: Arc<Self>) -> Result<SourceSnapshot, IngestError> {

@@ -74,6 +74,9 @@ pub struct SourceSnapshot {
     pub position: Position,
 }
 
+/// The least time between the new connections that [`Ingest::head_of_primary`] makes to each of the source's hosts.
+pub const PRIMARY_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
+
 /// The calls that change the catalog are idempotent. Each returns a position at which the change is in the catalog.
 #[async_trait]
 pub trait Ingest: Send + Sync + 'static {
@@ -125,6 +128,11 @@ pub trait Ingest: Send + Sync + 'static {
     /// within the past `age`. They are in microseconds since 1970, and are `None` if the source has no clock that runs.
     async fn clock_range(&self, _age: std::time::Duration) -> Result<Option<[i64; 2]>, IngestError> {
         Ok(None)
+    }
+
+    /// [`Ingest::head`], from a leader that has [confirmed](crate::SourceSession::confirm_primary) its primary since the call.
+    async fn head_of_primary(&self) -> Result<Position, IngestError> {
+        self.head().await
     }
 
     /// Which transactions have ended, as the source sees it now.

@@ -27,7 +27,7 @@ pub mod watch;
 pub use ages::HeadAges;
 pub use backlog::with_backlog;
 pub use health::{Health, LeaderProgress, SourceHealth};
-pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, SourceSnapshot};
+pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, PRIMARY_CHECK_INTERVAL, SourceSnapshot};
 pub use log::{
     Anchor, Conflict, Log, LogEnd, LogError, LogEvent, LogWriter, Majority, Publisher, Register, ResumePoint,
     SavedLog, TAIL_REFRESH_INTERVAL,

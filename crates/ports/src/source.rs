@@ -299,6 +299,11 @@ pub trait SourceSession: Send + Sync + 'static {
         self.head().await
     }
 
+    /// Fails if new connections show that another server has become the primary. The old one may have no sign of that.
+    async fn confirm_primary(&self) -> Result<(), IngestError> {
+        Ok(())
+    }
+
     /// The time now, as in [`SourceEvent::Clock`], if the source has a clock that runs.
     async fn clock(&self) -> Result<Option<i64>, IngestError> {
         Ok(None)

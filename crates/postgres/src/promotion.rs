@@ -237,9 +237,8 @@ impl StandbyCount {
     }
 }
 
-/// Ends the session if its primary has just been replaced. A new stream must not begin before what the application has
-/// committed on the new one, so it cannot wait for [`spawn`] to notice. A standby stops streaming before it is promoted.
-pub async fn confirm_primary(session: &SessionState) -> Result<()> {
+/// [`confirm_primary`] if a standby has lately stopped streaming, as one does before it is promoted.
+pub async fn confirm_primary_if_in_doubt(session: &SessionState) -> Result<()> {
     if matches!(session.standbys.lock().0, Some((0, _))) {
         return Ok(());
     }
@@ -248,6 +247,12 @@ pub async fn confirm_primary(session: &SessionState) -> Result<()> {
         return Ok(());
     }
     sleep(LOOK_PAUSE).await;
+    confirm_primary(session).await
+}
+
+/// Ends the session if its primary has just been replaced. A new stream must not begin before what the application has
+/// committed on the new one, so it cannot wait for [`spawn`] to notice. It makes a new connection to each host.
+pub async fn confirm_primary(session: &SessionState) -> Result<()> {
     let (hosts, primary) = (&session.target.hosts, &session.acquired.primary);
     let others = timeout(LOOK_TIMEOUT, hosts.ask_others_afresh(&primary.address));
     let error = match tokio::join!(timeout(LOOK_TIMEOUT, primary.connect()), others).0 {

@@ -494,8 +494,12 @@ impl SourceSession for Session {
     }
 
     async fn visible_head(&self) -> Result<Position, IngestError> {
-        promotion::confirm_primary(&self.0).await?;
+        promotion::confirm_primary_if_in_doubt(&self.0).await?;
         Ok(self.0.call(Priority::Move, "SELECT @name@.wal_end() - 1", &[]).await?)
+    }
+
+    async fn confirm_primary(&self) -> Result<(), IngestError> {
+        Ok(promotion::confirm_primary(&self.0).await?)
     }
 
     async fn clock(&self) -> Result<Option<i64>, IngestError> {

@@ -300,6 +300,14 @@ impl Serve {
         self.front.hearing.unless_let_go(async { Ok(self.front.ingest.clock_range(age).await?) }).await
     }
 
+    /// [`Serve::pass_source`] that also fails if the source has just been replaced by a promoted standby.
+    pub async fn pass_primary(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let ingest = self.front.ingest.clone();
+        let head = self.front.head_of_primary.get(async move { ingest.head_of_primary().await });
+        let pass = async { self.front.pass(epoch, head.await?).await };
+        self.front.hearing.unless_let_go(pass).await
+    }
+
     /// Call it before choosing the position of a client's first rows, so that their snapshot can include the writes from
     /// before the node started or the tables joined. It seldom waits, and gives up after a few seconds.
     pub async fn await_snapshot(&self, subscription: &Subscription) {

@@ -70,6 +70,7 @@ fn other_builds_can_read_and_extend_every_request() {
         Read { tab: Some(sv_ports::Tab::new(drop)), ..read(Want::Rows { at: Position(8) }, priority) };
     golden::check("peer-read-with-a-tab", &NodeRequest::Read(metered));
     golden::check("peer-charge", &NodeReply::Charge(300));
+    golden::check("peer-head-of-primary", &NodeRequest::HeadOfPrimary);
     golden::check("peer-confirmed-head", &NodeRequest::ConfirmedHead);
     golden::check("peer-snapshot-request", &NodeRequest::Snapshot);
     let snapshot = sv_ports::SourceSnapshot { next: 9, running: vec![7], position: Position(100) };

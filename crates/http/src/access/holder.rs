@@ -31,6 +31,8 @@ pub struct Holder {
     has_token: bool,
     /// It is set if access rests on a claim, a ticket or a proxy, which the user can lose and regain.
     term: Option<Term>,
+    /// When its token was issued, if that is known. See [`newcomers`](super::newcomers).
+    pub issued_at: Option<u32>,
 }
 
 impl Holder {
@@ -51,11 +53,22 @@ impl Holder {
             cipher.sign(&("related", key, link, &shape.table, Holder::behind_proxy(cipher, shape, None).key))
         });
         let user = user.map_or(NOBODY, |user| number(cipher.sign(&("user", user))) | 1);
-        Holder { key, shape: number(cipher.sign(&("whole", shape))), user, has_token: false, term: None }
+        Holder {
+            key,
+            shape: number(cipher.sign(&("whole", shape))),
+            user,
+            has_token: false,
+            term: None,
+            issued_at: None,
+        }
     }
 
     pub fn during(self, term: Option<Term>) -> Holder {
         Holder { term, ..self }
+    }
+
+    pub fn issued(self, issued_at: Option<u32>) -> Holder {
+        Holder { issued_at, ..self }
     }
 
     /// Notes that the handle's stream has shown this token, and adds the earlier ones that no handle may have recorded.

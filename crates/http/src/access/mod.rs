@@ -11,6 +11,7 @@ mod imported;
 pub mod in_force;
 pub mod misspellings;
 pub mod named;
+pub mod newcomers;
 pub mod offset_age;
 pub mod parameters;
 pub mod quota;

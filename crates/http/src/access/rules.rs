@@ -140,6 +140,7 @@ impl Access {
             rests_on_a_claim(name) || shape.relations.iter().any(|it| rests_on_a_claim(&it.link.shape));
         let term = can_lapse.then(|| Term::of(&token.claims));
         let holder = Holder::of_token(&self.cipher, &shape, &token.user).during(term);
+        let holder = holder.issued(super::newcomers::issued_at(&token.claims));
         let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
         if grant.metered.is_some() || shape.narrowing.is_some() || !shape.relations.is_empty() {
             grant.filter = Some(grant.user.hold_filter(grant.shape, || shape.footprint())?);

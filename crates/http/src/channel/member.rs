@@ -132,7 +132,7 @@ impl Member {
         };
         let renewed =
             Member::authorize(&self.admission, caller, self.named_url.as_deref(), Some(token)).await?;
-        let stream = |it: &Member| (it.shape(), it.holder.map(|holder| holder.during(None)));
+        let stream = |it: &Member| (it.shape(), it.holder.map(|holder| holder.during(None).issued(None)));
         if stream(&renewed) != stream(self) {
             return Ok(Some(renewed));
         }

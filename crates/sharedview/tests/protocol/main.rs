@@ -17,6 +17,7 @@ mod long_headers;
 mod long_keys;
 mod messages;
 mod mistakes;
+mod old_primary;
 mod operations;
 mod program;
 mod proxies;
