@@ -14,6 +14,8 @@ The file was a copy of the policies, and nothing compared the two outside CI.
 
 `import-rls` writes, under each shape's `policies`, a hash for every table with row-level security that the shape reads. The leader keeps the present hashes in the catalog. It looks before it begins to lead, and within a second of each write to Postgres's catalog. A node refuses a shape whose hashes differ, and any shape whose relations lead to it, and ends their streams as it does for a changed file. `shapes check` fails too.
 
+The first version had only that look, so an open stream got what committed in the second after the change, or in the rest of an outage. The event trigger now names each table whose policies a command touches, and each function, and their shapes are refused from that very commit until the leader has compared them. It names the objects and hashes nothing, so a migration of a thousand policies pays a constant for each. A command that changes no meaning, such as a rename, costs about a second of 503s.
+
 The hash covers the policies for reading, their roles, `FORCE ROW LEVEL SECURITY`, and every function that they may call. It is of their printed text, so a file that is imported in CI serves production.
 
 Printing a policy locks its tables, and the monitor must not wait behind a migration. So the catalog also has a stamp of the stored form, which takes no lock, and a policy is printed only when that changes. If a lock is in the way then, its shapes are refused until it has gone.
@@ -38,7 +40,7 @@ So such a shape goes by the hash that its table had when this build first synced
 
 ## What is left
 
-The refusal has no exact position. An open stream can get what commits in the second after the change, or during the outage in which it was made. Grants, memberships and a role's settings are not watched. A change to another role's policy for reading, or a Postgres that prints a policy differently, asks for a needless import.
+Without event triggers, and for `ENABLE` or `FORCE ROW LEVEL SECURITY` on a table of a subquery, the refusal begins only when the leader notices. A look that commits just after a change, but began before it, can also undo the refusal until the next one. Grants, memberships and a role's settings are not watched. A change to another role's policy for reading, or a Postgres that prints a policy differently, asks for a needless import.
 
 ## Tests
 

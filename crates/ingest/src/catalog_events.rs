@@ -61,6 +61,10 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
         CatalogEvent::ShapesChanged(version) => catalog.change_shapes(version),
         CatalogEvent::ZoneChanged(zone) => catalog.zone = zone,
         CatalogEvent::PoliciesChanged(policies) => catalog.policies = policies,
+        CatalogEvent::PoliciesTouched(objects) => {
+            let tables = Arc::make_mut(&mut catalog.policies).values_mut();
+            tables.filter(|it| it.objects.iter().any(|id| objects.contains(id))).for_each(|it| it.doubt());
+        }
         CatalogEvent::ReplicatedChanged(tables) => {
             // No query with `now()` may resume across the time in which one of its tables was replicated.
             if !tables.is_superset(&catalog.replicated) {

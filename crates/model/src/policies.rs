@@ -13,8 +13,10 @@ pub type Policies = BTreeMap<String, TablePolicies>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TablePolicies {
     /// A hash of the text of the table's policies for reading, and of the functions that they call. Every database with the
-    /// same schema has the same. It is empty while a lock keeps a changed policy from being read.
+    /// same schema has the same. It is empty from a change until the leader has read the policies again.
     pub hash: String,
+    /// The oids of the table and of those functions.
+    pub objects: Vec<u32>,
     /// A hash of how this database stores those. It takes no lock to read, and shows when `hash` must be computed again.
     pub stamp: String,
     /// What `hash` was when the table was first synced. Shapes that were imported without hashes go by it.
@@ -22,6 +24,11 @@ pub struct TablePolicies {
 }
 
 impl TablePolicies {
+    /// Has the table's imported shapes refused until its policies have been read again.
+    pub fn doubt(&mut self) {
+        (self.hash, self.stamp) = Default::default();
+    }
+
     /// The table's name as a file of shapes has it under `policies`.
     pub fn key(TableName { schema, name }: &TableName) -> String {
         format!("{schema}.{name}")

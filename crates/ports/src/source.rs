@@ -42,6 +42,8 @@ pub enum CatalogEvent {
     ZoneChanged(Option<String>),
     /// Sets [`sv_model::Catalog::policies`].
     PoliciesChanged(Arc<sv_model::Policies>),
+    /// The transaction has changed these functions, or the policies of these tables. They are given by their oids.
+    PoliciesTouched(Vec<u32>),
     /// Sets [`sv_model::Catalog::replicated`].
     ReplicatedChanged(BTreeSet<TableId>),
 }

@@ -21,7 +21,7 @@ WITH RECURSIVE reading AS (
   SELECT polrelid, array_agg(concat(polpermissive, roles, tree) ORDER BY polpermissive, roles, tree) AS stored FROM reading GROUP BY polrelid
 )
 SELECT coalesce(json_agg(json_build_object(
-  'id', c.oid::text, 'name', json_build_object('schema', nspname, 'name', relname), 'functions', coalesce(ids, '{}')::text,
+  'id', c.oid::int8, 'name', json_build_object('schema', nspname, 'name', relname), 'functions', coalesce(ids, '{}')::int8[],
   'stamp', left(encode(sha256(convert_to(concat(c.oid, relforcerowsecurity, stored, versions), getdatabaseencoding())), 'hex'), 16))), '[]')
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   LEFT JOIN policies ON polrelid = c.oid LEFT JOIN functions ON relation = c.oid

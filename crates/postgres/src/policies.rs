@@ -3,22 +3,22 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use sv_model::{Policies, TableName, TablePolicies};
+use sv_model::{Catalog, Policies, TableName, TablePolicies};
 use sv_ports::CatalogEvent;
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::client::Connection;
-use crate::error::Result;
+use crate::client::{Connection, array};
+use crate::error::{Error, Result};
 use crate::session::SessionState;
 
 const STORED: &str = include_str!("../sql/policies.sql");
-/// The policies for reading the table `$1`, and the functions `$2`. Printing one locks the tables that it names. Files of
-/// shapes have hashes of this text, so it must not change.
-const PRINTED: &str = r#"SELECT to_json(ARRAY(SELECT it FROM (
+/// A hash of the policies for reading the table `$1`, and of the functions `$2`. Printing one locks the tables that it names.
+/// Files of shapes have such hashes, so they must not change.
+const HASH: &str = r#"SELECT to_json(left(encode(sha256(convert_to(
+    coalesce(string_agg(it, chr(10) ORDER BY it COLLATE "C"), ''), 'UTF8')), 'hex'), 16)) FROM (
     SELECT concat_ws(' ', polpermissive, ARRAY(SELECT role::regrole::text COLLATE "C" FROM unnest(polroles) role ORDER BY 1),
       pg_get_expr(polqual, polrelid)) FROM pg_policy WHERE polrelid = $1::text::oid AND polcmd IN ('r', '*') AND polqual IS NOT NULL
     UNION ALL SELECT 'forced' FROM pg_class WHERE oid = $1::text::oid AND relforcerowsecurity
-    UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid = ANY ($2::text::oid[])) printed (it) ORDER BY it COLLATE "C"))"#;
+    UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid = ANY ($2::text::oid[])) printed (it)"#;
 const LOCK_TIMEOUT: &str = "20ms";
 /// Each table's first hash stays in `facts`, where it outlasts the log. The decoder takes it for another history's event.
 const FIRST_HASHES: &str = "SELECT coalesce(json_object_agg(message::json ->> 0, message::json ->> 1), '{}')
@@ -28,18 +28,19 @@ const KEEP_FIRST_HASH: &str =
 
 #[derive(Deserialize)]
 struct Stored {
-    id: String,
+    id: u32,
     name: TableName,
-    /// The array of the ids of the functions that its policies may call.
-    functions: String,
+    /// The functions that its policies may call.
+    functions: Vec<u32>,
     stamp: String,
 }
 
 impl Stored {
     async fn hash(&self, connection: &mut Connection) -> Result<TablePolicies> {
-        let printed: Vec<String> = connection.json(PRINTED, &[&self.id, &self.functions]).await?;
-        let hash = format!("{:016x}", xxh3_64(printed.join("\0").as_bytes()));
-        Ok(TablePolicies { hash, stamp: self.stamp.clone(), first_hash: None })
+        let (id, functions) = (self.id.to_string(), array(self.functions.iter().map(u32::to_string)));
+        let (hash, objects) =
+            (connection.json(HASH, &[&id, &functions]).await?, [&[self.id], &*self.functions].concat());
+        Ok(TablePolicies { hash, objects, stamp: self.stamp.clone(), first_hash: None })
     }
 }
 
@@ -51,9 +52,29 @@ pub async fn find(connection: &mut Connection) -> Result<Policies> {
     Ok(all)
 }
 
-/// Brings the catalog's policies up to date. Returns false if a lock kept it from reading some, whose shapes are refused meanwhile.
+/// Brings the catalog's policies up to date. Returns false if it could not read them all. No table's owner may stop the engine
+/// by a policy or a name that Postgres fails on, so only imported shapes are then refused.
 pub async fn check(connection: &mut Connection, session: &SessionState) -> Result<bool> {
     let catalog = session.catalog.borrow().clone().unwrap_or_default();
+    let (all, is_read) = match read(connection, session, &catalog).await {
+        Err(error) if error.is_contention() => return Ok(false),
+        Err(error @ Error::Server { .. }) => {
+            tracing::debug!(%error, "cannot read the policies");
+            let mut all = (*catalog.policies).clone();
+            all.values_mut().for_each(TablePolicies::doubt);
+            (all, false)
+        }
+        all => (all?, true),
+    };
+    let is_complete = is_read && all.values().all(|it| !it.hash.is_empty());
+    if all != *catalog.policies {
+        session.announce(connection, CatalogEvent::PoliciesChanged(all.into())).await?;
+    }
+    Ok(is_complete)
+}
+
+/// It hashes only the policies that are not stored as they were.
+async fn read(connection: &mut Connection, session: &SessionState, catalog: &Catalog) -> Result<Policies> {
     let (stored, mut all) = (connection.json::<Vec<Stored>>(STORED, &[]).await?, Policies::new());
     let mut first_hashes: BTreeMap<String, String> = match stored.is_empty() {
         true => BTreeMap::new(),
@@ -66,7 +87,7 @@ pub async fn check(connection: &mut Connection, session: &SessionState) -> Resul
         if known.stamp != table.stamp {
             connection.set_next_lock_timeout(LOCK_TIMEOUT)?;
             now = match table.hash(connection).await {
-                Err(error) if error.is_contention() => TablePolicies::default(),
+                Err(Error::Server { .. }) => TablePolicies::default(),
                 hashed => hashed?,
             };
         }
@@ -80,9 +101,5 @@ pub async fn check(connection: &mut Connection, session: &SessionState) -> Resul
         }
         all.insert(key, now);
     }
-    let is_complete = all.values().all(|it| !it.hash.is_empty());
-    if all != *catalog.policies {
-        session.announce(connection, CatalogEvent::PoliciesChanged(all.into())).await?;
-    }
-    Ok(is_complete)
+    Ok(all)
 }

@@ -250,8 +250,11 @@ impl SessionState {
 
     /// See [`SourceSession::announce_rules`]. Returns false if a lock kept it from reading them all.
     pub async fn check_rules(&self, connection: &mut Connection) -> Result<bool> {
-        answered(crate::origins::check(connection, self)).await?;
-        answered(crate::policies::check(connection, self)).await
+        let has_origins = match answered(crate::origins::check(connection, self)).await {
+            Err(error) if error.is_contention() => false,
+            checked => checked.map(|()| true)?,
+        };
+        Ok(answered(crate::policies::check(connection, self)).await? && has_origins)
     }
 
     /// Whether a join is between giving a table its replica identity and publishing it.

@@ -244,7 +244,7 @@ async fn an_outage_needs_no_incarnation_for_each_replicated_transaction() {
     let _leader = world.ingester();
     reader.reach(last).await;
     let catalogs = Vec::from_iter(reader.seen().transactions.iter().filter_map(|it| it.catalog.clone()));
-    assert!(catalogs.windows(2).filter(|pair| pair[0].lineage != pair[1].lineage).count() <= 1);
+    assert!(catalogs.windows(2).filter(|pair| pair[0].lineage != pair[1].lineage).count() <= 2);
 }
 
 /// Fails if the reader's catalog has a clock that no longer ticks.

@@ -371,6 +371,15 @@ impl Follower {
                 self.left_at = self.begun.map(|begun| begun.position);
                 "left".into()
             }),
+            CatalogEvent::PoliciesChanged(policies) => {
+                self.catalog.policies = policies;
+                None
+            }
+            CatalogEvent::PoliciesTouched(_) => None,
+            CatalogEvent::ReplicatedChanged(tables) => {
+                self.catalog.replicated = tables;
+                None
+            }
             other => Some(format!("{other:?}")),
         };
         news.into_iter().for_each(|news| self.report(news));

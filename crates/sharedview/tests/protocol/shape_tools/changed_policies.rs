@@ -1,7 +1,7 @@
 //! An imported shape is refused once the policies that it came from have changed.
 
 use anyhow::{Result, ensure};
-use sv_testbed::{Engine, Postgres, eventually};
+use sv_testbed::{Engine, Postgres, PostgresOptions, eventually};
 use tempfile::NamedTempFile;
 
 use super::with_file;
@@ -21,6 +21,12 @@ const SCHEMA: &str = "CREATE ROLE authenticated;
     CREATE POLICY reading ON mine FOR SELECT USING (is_open(id) AND team IN (SELECT id FROM teams));
     CREATE POLICY reading ON kept USING (true)";
 const TIGHTENING: &str = "ALTER POLICY reading ON mine USING (id = 1)";
+
+fn redefine(lowest: u32) -> String {
+    format!(
+        "CREATE OR REPLACE FUNCTION lowest() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'SELECT {lowest}'"
+    )
+}
 
 fn import(postgres: &Postgres) -> String {
     let (_, said) = run(&["shapes", "import-rls", "--any-token", "--database-url", &postgres.url()]);
@@ -52,11 +58,6 @@ async fn each_kind_of_change_ends_the_shapes_streams_until_it_is_undone_or_impor
     let including = "[shapes.including]\ntable = 'teams'\npublic = true\nrelations.mine = { shape = 'mine', on = { id = 'team' } }";
     let shapes = import(&other) + including;
     let (file, engine) = serve(&postgres, &shapes).await?;
-    let redefine = |value| {
-        format!(
-            "CREATE OR REPLACE FUNCTION lowest() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'SELECT {value}'"
-        )
-    };
     for (tightening, undoing) in [
         ("CREATE POLICY narrow ON mine AS RESTRICTIVE USING (id = 1)", "DROP POLICY narrow ON mine"),
         ("ALTER POLICY reading ON mine TO postgres", "ALTER POLICY reading ON mine TO PUBLIC"),
@@ -85,7 +86,7 @@ async fn each_kind_of_change_ends_the_shapes_streams_until_it_is_undone_or_impor
 async fn a_lock_or_a_change_that_concerns_no_reader_refuses_nothing() -> Result<()> {
     let postgres = database().await?;
     let (_file, engine) = serve(&postgres, &import(&postgres)).await?;
-    let harmless = "CREATE POLICY writing ON mine FOR INSERT WITH CHECK (false); ALTER POLICY reading ON mine RENAME TO other";
+    let harmless = "CREATE POLICY writing ON mine FOR INSERT WITH CHECK (false); CREATE FUNCTION unused() RETURNS int RETURN 1";
     postgres.execute(harmless).await?;
     let locker = postgres.connect().await?;
     locker.batch_execute("BEGIN; LOCK teams").await?;
@@ -93,6 +94,29 @@ async fn a_lock_or_a_change_that_concerns_no_reader_refuses_nothing() -> Result<
     warns(&engine, "the shapes kept are refused").await?;
     assert_eq!(rows(&engine, "mine").await?, [1, 2]);
     Ok(())
+}
+
+#[tokio::test]
+async fn an_open_stream_gets_nothing_that_commits_with_the_change_or_after_it() -> Result<()> {
+    for tightening in [TIGHTENING, "DROP POLICY reading ON mine", &redefine(1)] {
+        let postgres = database().await?;
+        let (_file, engine) = serve(&postgres, &import(&postgres)).await?;
+        let first = user(&engine).get("/v1/shapes/mine?offset=-1").await;
+        let mut events = user(&engine).events("/v1/shapes/mine?", &first).await;
+        postgres.execute(&format!("{tightening}; UPDATE mine SET team = 3 - team")).await?;
+        assert_eq!(events.rest().await, [0; 0], "{tightening}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_policy_that_cannot_be_printed_stops_no_other_shape() -> Result<()> {
+    let initdb_arguments = vec!["--encoding=SQL_ASCII".into(), "--locale=C".into()];
+    let postgres = Postgres::start_with(PostgresOptions { initdb_arguments, ..Default::default() }).await?;
+    postgres.execute(SCHEMA).await?;
+    let (_file, engine) = serve(&postgres, &import(&postgres)).await?;
+    postgres.execute("DO $$ BEGIN EXECUTE format('ALTER POLICY reading ON mine USING (id::text = %L)', chr(255)); END $$").await?;
+    comes_to_refuse(&engine, "mine").await
 }
 
 #[tokio::test]
