@@ -118,7 +118,7 @@ struct State {
 }
 
 /// The shapes that a node refuses because they are contested, or their policies have changed.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Default)]
 pub struct Withheld {
     pub by_own_file: BTreeSet<String>,
     pub by_higher_revision: BTreeSet<String>,
@@ -128,11 +128,16 @@ pub struct Withheld {
 }
 
 impl Withheld {
+    fn contested(&self) -> [&BTreeSet<String>; 4] {
+        [&self.by_own_file, &self.by_higher_revision, &self.by_hearsay, &self.by_rival]
+    }
+
+    fn is_any_contested(&self) -> bool {
+        self.contested().iter().any(|it| !it.is_empty())
+    }
+
     fn has(&self, name: &str) -> bool {
-        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies } = self;
-        [by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies]
-            .iter()
-            .any(|it| it.contains(name))
+        self.by_policies.contains(name) || self.contested().iter().any(|it| it.contains(name))
     }
 }
 
@@ -328,7 +333,7 @@ impl ShapesInForce {
     /// The claims that the shapes use, as JSON pointers. A contested shape may use others, so there is then no answer.
     pub(crate) fn claims(&self) -> Result<BTreeSet<String>, Problem> {
         let State { current, unreadable, withheld, .. } = &*self.judge.0.read();
-        if unreadable.is_some() || *withheld != Withheld::default() {
+        if unreadable.is_some() || withheld.is_any_contested() {
             return Err(Problem::Unavailable("this node cannot tell which shapes are in force"));
         }
         Ok(current.file.shapes.values().flat_map(|shape| shape.claims()).map(claims::pointer).collect())

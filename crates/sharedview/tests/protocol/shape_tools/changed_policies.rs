@@ -77,6 +77,7 @@ async fn each_kind_of_change_ends_the_shapes_streams_until_it_is_undone_or_impor
     }
     postgres.execute(TIGHTENING).await?;
     comes_to_refuse(&engine, "including, mine").await?;
+    assert_eq!(user(&engine).get("/v1/shapes").await.status, 200, "writes wait for this answer");
     change(&engine, &file, &import(&postgres))?;
     assert_eq!(first_rows(&engine).await?, [1]);
     Ok(())
