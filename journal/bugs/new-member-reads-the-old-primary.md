@@ -42,6 +42,8 @@ A second model read the rule for idle slots, and found no fault. A slot that has
 
 The leader now also connects afresh for any new stream whose user may have been let in since it last did, whatever the primary says of its standbys. That is a token issued since then, give or take 5 s, a token with no `iat`, or a proxy's request. Such checks begin at least 50 ms apart and are shared, so a host gets at most 20 connections a second from them, however many clients there are. A lone stream waits only for a connection, and in a crowd each also waits for the next check. We did not measure that wait.
 
+The first version still leaked, as its test showed on a busy machine. The next leader answered the waiting call with a position in the new primary's log, and the serve node, which had yet to hear of the new epoch, was past that position in the old one's. The answer now names its history, and the node must be in it.
+
 The count of standbys stays, because it also covers old tokens, such as that of a member whom the new primary has removed.
 
 What remains is a new primary that the leader cannot reach or resolve, and an issuer that backdates `iat`.

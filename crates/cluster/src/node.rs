@@ -246,7 +246,12 @@ impl ClusterNode {
                 ingest.clock_range(age).await.map_or_else(NodeReply::IngestFailed, NodeReply::ClockRange)
             }
             (NodeRequest::Head, _, Ok(ingest)) => position(ingest.head().await),
-            (NodeRequest::HeadOfPrimary, _, Ok(ingest)) => position(ingest.head_of_primary().await),
+            (NodeRequest::HeadOfPrimary, _, Ok(ingest)) => {
+                let head = ingest.head_of_primary().await;
+                head.map_or_else(NodeReply::IngestFailed, |(head, history)| {
+                    NodeReply::HeadOfPrimary(head, history)
+                })
+            }
             (NodeRequest::ConfirmedHead, _, Ok(ingest)) => position(ingest.confirmed_head().await),
             _ => NodeReply::IngestFailed(IngestError::NotLeader),
         }

@@ -115,8 +115,12 @@ impl Ingest for Cluster {
         ask_position(self, NodeRequest::Head).await
     }
 
-    async fn head_of_primary(&self) -> Result<Position, IngestError> {
-        ask_position(self, NodeRequest::HeadOfPrimary).await
+    async fn head_of_primary(&self) -> Result<(Position, Option<SourceHistory>), IngestError> {
+        match wait_and_ask(self, NodeRequest::HeadOfPrimary).await? {
+            NodeReply::HeadOfPrimary(head, history) => Ok((head, history)),
+            NodeReply::Position(head) => Ok((head, None)),
+            _ => Err(misfit().into()),
+        }
     }
 
     async fn confirmed_head(&self) -> Result<Position, IngestError> {

@@ -136,6 +136,7 @@ pub enum NodeReply {
     StoreFailed(StoreError),
     Copy(Bytes),
     Position(Position),
+    HeadOfPrimary(Position, Option<SourceHistory>),
     Table(Box<sv_model::Table>),
     Collation(CollationReport),
     Snapshot(SourceSnapshot),

@@ -217,7 +217,7 @@ impl Ingest for Ingester {
         self.call(Leadership::visible_head).await
     }
 
-    async fn head_of_primary(&self) -> Result<Position, IngestError> {
+    async fn head_of_primary(&self) -> Result<(Position, Option<SourceHistory>), IngestError> {
         self.call(Leadership::head_of_primary).await
     }
 

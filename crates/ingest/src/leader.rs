@@ -79,7 +79,6 @@ impl Leader {
         let Checkpoint { epoch, position, catalog } = saved.checkpoint.clone();
         let netting = Netting::new(catalog, config.transaction_memory_bytes, config.spill_directory.clone());
         let published = watch::Sender::new(Published::new(saved));
-        let previous_incarnation_end = starts.last().map(|start| start.after);
         // An epoch that has just begun needs nothing from before its anchor.
         let needless = if proof.is_none() { position.before() } else { Position::default() };
         let mut replicated_times = ReplicatedTimes::default();
@@ -90,7 +89,7 @@ impl Leader {
             leadership: Leadership::new(
                 config.clone(),
                 saved,
-                previous_incarnation_end,
+                starts.last().copied(),
                 session,
                 published.subscribe(),
             ),

@@ -17,8 +17,8 @@ use sv_model::{
     SourceHistory, Table, TableId, TableName,
 };
 use sv_ports::{
-    CatalogEvent, IngestError, Outage, PRIMARY_CHECK_INTERVAL, SavedLog, SharedReading, SingleFlight,
-    SourceServer, SourceSession, SourceSnapshot, watch,
+    CatalogEvent, IncarnationStart, IngestError, Outage, PRIMARY_CHECK_INTERVAL, SavedLog, SharedReading,
+    SingleFlight, SourceServer, SourceSession, SourceSnapshot, watch,
 };
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
@@ -66,9 +66,9 @@ struct Usage {
 pub struct Leadership {
     pub epoch: Epoch,
     pub server: SourceServer,
-    /// The last position of the source's previous incarnation, if the log had not passed it when this leader
+    /// Where the source's present incarnation begins, if the log had not passed it when this leader
     /// started.
-    previous_incarnation_end: Option<Position>,
+    last_start: Option<IncarnationStart>,
     pub session: Arc<dyn SourceSession>,
     pub fills: Mutex<Fills>,
     pub omissions: Omissions,
@@ -99,7 +99,7 @@ impl Leadership {
     pub fn new(
         config: Arc<Config>,
         saved: &SavedLog,
-        previous_incarnation_end: Option<Position>,
+        last_start: Option<IncarnationStart>,
         session: Arc<dyn SourceSession>,
         published: watch::Receiver<Published>,
     ) -> Arc<Leadership> {
@@ -124,7 +124,7 @@ impl Leadership {
             given_visible_head: watch::Sender::default(),
             epoch: saved.checkpoint.epoch,
             server: saved.server,
-            previous_incarnation_end,
+            last_start,
             session,
             config,
             published,
@@ -161,7 +161,7 @@ impl Leadership {
     /// used.
     pub fn source_history(&self) -> Option<SourceHistory> {
         let published = self.published.borrow();
-        (Some(published.frontier) > self.previous_incarnation_end)
+        (Some(published.frontier) > self.last_start.map(|it| it.after))
             .then(|| SourceHistory { epoch: self.epoch, incarnation: published.catalog.lineage.current() })
     }
 
@@ -395,11 +395,13 @@ impl Leadership {
         self.visible_head.get(read).await
     }
 
-    pub async fn head_of_primary(self: Arc<Self>) -> Result<Position, IngestError> {
+    pub async fn head_of_primary(self: Arc<Self>) -> Result<(Position, Option<SourceHistory>), IngestError> {
         let leadership = self.clone();
         let check = async move { leadership.while_leading(leadership.session.confirm_primary()).await };
         let (checked, head) = join(self.primary_check.get(check), self.clone().visible_head()).await;
-        checked.and(head)
+        let coming =
+            self.last_start.map(|it| SourceHistory { epoch: self.epoch, incarnation: it.incarnation });
+        Ok((checked.and(head)?, self.source_history().or(coming)))
     }
 
     pub async fn snapshot(self: Arc<Self>) -> Result<SourceSnapshot, IngestError> {

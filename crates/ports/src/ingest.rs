@@ -131,8 +131,9 @@ pub trait Ingest: Send + Sync + 'static {
     }
 
     /// [`Ingest::head`], from a leader that has [confirmed](crate::SourceSession::confirm_primary) its primary since the call.
-    async fn head_of_primary(&self) -> Result<Position, IngestError> {
-        self.head().await
+    /// It comes with its history, if the leader says that: a node that is still in another can be past the same position.
+    async fn head_of_primary(&self) -> Result<(Position, Option<SourceHistory>), IngestError> {
+        Ok((self.head().await?, None))
     }
 
     /// Which transactions have ended, as the source sees it now.

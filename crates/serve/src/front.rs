@@ -52,7 +52,7 @@ pub(crate) struct Front {
     pub store: Arc<dyn Store>,
     pub ingest: Arc<dyn Ingest>,
     pub source_head: SharedReading<Result<Position, IngestError>>,
-    pub head_of_primary: SharedReading<Result<Position, IngestError>>,
+    pub head_of_primary: SharedReading<Result<(Position, Option<sv_model::SourceHistory>), IngestError>>,
     pub registry: RwLock<Registry>,
     /// How much of the log the node has applied, for those who wait on it. It changes only under the lock of `commits`.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,

@@ -304,7 +304,14 @@ impl Serve {
     pub async fn pass_primary(&self, epoch: Epoch) -> Result<(), Refusal> {
         let ingest = self.front.ingest.clone();
         let head = self.front.head_of_primary.get(async move { ingest.head_of_primary().await });
-        let pass = async { self.front.pass(epoch, head.await?).await };
+        let pass = async {
+            let (head, history) = head.await?;
+            self.front.pass(epoch, head).await?;
+            // A node that has yet to hear of the promotion is past that position in the old primary's log.
+            let is_same = history
+                .is_none_or(|it| it.epoch == epoch && self.catalog().lineage.includes(it.incarnation, head));
+            is_same.then_some(()).ok_or_else(Refusal::overtaken)
+        };
         self.front.hearing.unless_let_go(pass).await
     }
 

@@ -171,3 +171,20 @@ async fn known_issue_a_promotion_ends_a_wait_for_commits_that_it_has_lost() {
     timeout(SECOND, serve.pass_source(serve.epoch().unwrap())).await.unwrap().unwrap();
     assert!(timeout(SECOND, passed).await.is_ok(), "it still waits for the old primary's position");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_has_not_passed_the_primary_while_it_is_in_another_history() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1)]);
+    let serve = world.serve(Config::default()).await;
+    live(&serve, &visible_to(1)).await;
+    let (epoch, incarnation) = (serve.epoch().unwrap(), serve.catalog().lineage.current());
+    let next_epoch = sv_model::Epoch { number: epoch.number + 1, ..epoch };
+    for (of_leader, is_passed) in
+        [((epoch, incarnation), true), ((epoch, NEXT), false), ((next_epoch, incarnation), false)]
+    {
+        world.0.lock().leaders_history =
+            Some(sv_model::SourceHistory { epoch: of_leader.0, incarnation: of_leader.1 });
+        assert_eq!(serve.pass_primary(epoch).await.is_ok(), is_passed);
+    }
+}

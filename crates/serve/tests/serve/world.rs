@@ -60,6 +60,7 @@ pub struct Inner {
     /// The batches that have yet to reach the nodes, while they lag.
     pub held_back: Option<Vec<Batch>>,
     /// What the source answers when it is next asked. Otherwise it shows every commit so far.
+    pub leaders_history: Option<SourceHistory>,
     pub snapshot: Option<SourceSnapshot>,
     followers: Vec<mpsc::UnboundedSender<LogEvent>>,
 }
@@ -331,6 +332,11 @@ impl Ingest for World {
 
     async fn head(&self) -> Result<Position, IngestError> {
         Ok(self.0.lock().database.position)
+    }
+
+    async fn head_of_primary(&self) -> Result<(Position, Option<SourceHistory>), IngestError> {
+        let inner = self.0.lock();
+        Ok((inner.database.position, inner.leaders_history))
     }
 
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
