@@ -365,6 +365,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [Page sizes show a hidden column's length](page-sizes-show-a-hidden-columns-length.md)
 - [Saved rows were shown before anything said whose they were](pglite-answers-with-saved-rows-before-the-token.md)
 - [A PGlite store of `e2cbe868` was trusted once](pglite-store-of-e2cbe868-is-trusted-once.md)
+- [A tightened policy leaked through an imported shape](tightened-policy-leaks-through-an-imported-shape.md)
 - [A physical copy brought its shapes along](physical-copy-brings-its-shapes-along.md)
 - [A client that polls without `live` was sent net changes long after its first sync](poller-is-sent-net-changes-long-after-its-first-sync.md)
 - [A row that was pushed out of a window lost its later guess](pushed-out-row-loses-its-guess.md)
