@@ -353,7 +353,7 @@ impl Client {
         Ok(())
     }
 
-    fn has_cause(&self, Offset { handle, position, .. }: &Offset, reason: &str) -> bool {
+    pub fn has_cause(&self, Offset { handle, position, .. }: &Offset, reason: &str) -> bool {
         let (database, mut audience) = (self.world.database.lock(), self.audience.lock());
         if reason == "restored" {
             return database.has_undone(*position) || database.has_lost(handle.incarnation);

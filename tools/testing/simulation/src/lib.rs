@@ -16,6 +16,7 @@
 //! channel    a client with several shapes, and the checks of its checkpoints
 //! session    the frames of a channel, and the real session that they go to
 //! screens    clients with tokens, which narrow named shapes over the real HTTP layer
+//! named      random named shapes, and their narrowed queries   users    the checks of what those are sent
 //! cpu        what work costs                              overload  too much of it, for a while
 //! crowd      many windows over a few keys, with which some seeds end
 //! counting   aggregates, with which others end            totals   the check of their first syncs
@@ -34,6 +35,7 @@ mod database;
 mod faults;
 mod front;
 mod incarnations;
+mod named;
 mod network;
 mod node;
 pub mod overload;
@@ -52,6 +54,7 @@ mod source;
 pub mod streams;
 mod totals;
 mod transcripts;
+mod users;
 mod world;
 mod zones;
 

@@ -127,6 +127,16 @@ pub fn counted(random: &mut StdRng) -> Vec<Arc<Query>> {
 }
 
 impl Query {
+    pub fn new(
+        (table, predicate, params): (usize, Predicate, [i64; 3]),
+        listed: Option<usize>,
+        window: Option<Window>,
+        relations: Arc<[Relation]>,
+    ) -> Query {
+        let (predicate, answers) = (predicate.into(), Mutex::default());
+        Query { table, predicate, params, listed, window, relations, answers }
+    }
+
     /// Whether it is one of the queries that are there to have their access paths revised.
     pub fn has_two_keys(&self) -> bool {
         let is_list = |predicate: &Predicate| matches!(predicate, Predicate::Among(_, 3));

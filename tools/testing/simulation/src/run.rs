@@ -187,6 +187,9 @@ impl Run {
                 .into_iter()
                 .for_each(|it| self.add_client(it));
         }
+        if let Some(random) = self.world.users.clone() {
+            self.start_users(random);
+        }
     }
 
     pub fn add_client(&mut self, query: Arc<Query>) {

@@ -147,7 +147,7 @@ fn number<T: std::str::FromStr>(text: &Value) -> Option<T> {
     text.as_str()?.parse().ok()
 }
 
-fn change(message: &Value) -> Option<Change> {
+pub fn change(message: &Value) -> Option<Change> {
     let (headers, value) = (&message["headers"], &message["value"]);
     // An update's `old_value` has only the columns that changed.
     let row = |over: &Value| {
