@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 use tokio::task::JoinSet;
@@ -42,6 +42,12 @@ struct Frame {
     #[serde(default)]
     body: Value,
     code: Option<u16>,
+    #[serde(default)]
+    handle: String,
+    #[serde(default)]
+    offset: String,
+    #[serde(default)]
+    schema: Value,
 }
 
 #[derive(Deserialize)]
@@ -58,11 +64,15 @@ struct Shape {
     is_member: bool,
     /// Whether a checkpoint on this connection has listed it.
     was_listed: bool,
+    /// When it was last described to a node.
+    sent_at: Micros,
 }
 
 impl Shape {
-    fn entry(&self, id: u32) -> Value {
-        let (url, handle) = (self.client.shape_url(), self.client.handle());
+    fn entry(&mut self, id: u32) -> Value {
+        self.client.renew_token();
+        self.sent_at = now();
+        let (url, handle) = (self.client.shape_url(), self.client.handle().unwrap_or_default());
         let mut entry = json!({ "id": id, "url": url, "handle": handle });
         if let Some(token) = self.client.token() {
             entry["token"] = token.into();
@@ -79,6 +89,7 @@ pub struct Channel {
     nodes: Nodes,
     carrier: Carrier,
     is_restless: bool,
+    opens_shapes: bool,
     shapes: BTreeMap<u32, Shape>,
     next_id: u32,
     cursor: Option<Position>,
@@ -99,6 +110,7 @@ impl Channel {
             nodes: nodes.clone(),
             carrier,
             is_restless: false,
+            opens_shapes: false,
             shapes: BTreeMap::new(),
             next_id: 0,
             cursor: None,
@@ -113,6 +125,12 @@ impl Channel {
     /// Every second or so it then removes a shape and adds it later, stops reading, or drops its connection.
     pub fn restless(self) -> Self {
         Self { is_restless: true, ..self }
+    }
+
+    /// It then asks for a shape's first rows on the channel itself. If it is restless, half of the shapes that it removes
+    /// come back as new clients.
+    pub fn opening_shapes(self) -> Self {
+        Self { opens_shapes: true, ..self }
     }
 
     /// The client syncs over HTTP after `delay`, and is then added.
@@ -191,7 +209,7 @@ impl Channel {
                 }
                 () = sleep_until(rested_at.unwrap_or_else(Instant::now)), if rested_at.is_some() => {
                     let (_, client) = self.resting.pop().expect("one has rested");
-                    if client.is_live() { break client }
+                    if client.is_live() || self.opens_shapes && client.is_new() { break client }
                     self.sync(client);
                 }
                 else => std::future::pending().await,
@@ -199,7 +217,7 @@ impl Channel {
         };
         self.absences.iter().for_each(|&(from, until)| client.record_at(from, Event::Away { until }));
         self.next_id += 1;
-        let shape = Shape { client, kept_aside: Vec::new(), is_member: false, was_listed: false };
+        let shape = Shape { client, kept_aside: Vec::new(), is_member: false, was_listed: false, sent_at: 0 };
         self.shapes.insert(self.next_id, shape);
         self.next_id
     }
@@ -216,7 +234,7 @@ impl Channel {
         for shape in self.shapes.values_mut() {
             (shape.kept_aside, shape.was_listed) = (Vec::new(), false);
         }
-        let shapes: Vec<_> = self.shapes.iter().map(|(id, shape)| shape.entry(*id)).collect();
+        let shapes: Vec<_> = self.shapes.iter_mut().map(|(id, shape)| shape.entry(*id)).collect();
         let cursor = self.cursor.map(|cursor| cursor.to_string());
         let open =
             json!({ "type": "open", "cursor": cursor, "cursor_check": self.cursor_check, "shapes": shapes });
@@ -229,19 +247,22 @@ impl Channel {
         let mut fidget_at = Instant::now() + Duration::from_millis(rand::random_range(20..2000));
         while !is_done(self) && !self.shapes.is_empty() {
             let is_restless = self.is_restless;
+            let renew_at = self.shapes.values().filter_map(|shape| shape.client.renew_at()).min();
+            let until_renewal = Duration::from_micros(renew_at.unwrap_or_default().saturating_sub(now()));
             let request = tokio::select! {
                 text = timeout_at(heard_at + silence, connection.receive()) => {
                     let text = text.context("the node is silent")??;
-                    silence = self.take_in(&text)?.map_or(silence, |heartbeat| heartbeat * 3 / 2);
+                    silence = self.take_in(&text, node)?.map_or(silence, |heartbeat| heartbeat * 3 / 2);
                     self.stall().await;
                     heard_at = Instant::now();
                     continue;
                 }
                 id = self.next_added() => {
-                    let mut add = self.shapes[&id].entry(id);
+                    let mut add = self.shapes.get_mut(&id).expect("it has been added").entry(id);
                     add["type"] = "add".into();
                     add
                 }
+                () = sleep(until_renewal), if renew_at.is_some() => self.renew_tokens(),
                 () = sleep_until(fidget_at), if is_restless => {
                     fidget_at += Duration::from_millis(rand::random_range(20..2000));
                     match rand::random_range(0..4) {
@@ -272,16 +293,34 @@ impl Channel {
         }
     }
 
+    /// Shapes whose tokens expire must all be one user's, and have the channel to themselves.
+    fn renew_tokens(&mut self) -> Value {
+        let mut token = None;
+        // The token may change while it is being handed out.
+        while self.shapes.values().any(|shape| shape.client.token() != token.as_deref()) {
+            for Shape { client, .. } in self.shapes.values_mut() {
+                client.renew_token();
+                token = client.token().map(String::from);
+            }
+        }
+        json!({ "type": "token", "token": token })
+    }
+
     /// The shape comes back later, with the offset that it has now.
     fn remove_one(&mut self) -> Value {
         let id = *self.shapes.keys().nth(rand::random_range(0..self.shapes.len())).expect("there is one");
         let shape = self.shapes.remove(&id).expect("it is listed");
-        self.rest(shape.client, Duration::from_millis(rand::random_range(0..4000)));
+        let delay = Duration::from_millis(rand::random_range(0..4000));
+        if self.opens_shapes && rand::random() {
+            self.add(shape.client.successor(), delay);
+        } else {
+            self.rest(shape.client, delay);
+        }
         json!({ "type": "remove", "id": id })
     }
 
     /// Acts on a frame, and returns the heartbeat if the frame names one.
-    fn take_in(&mut self, text: &str) -> Result<Option<Duration>> {
+    fn take_in(&mut self, text: &str, node: &str) -> Result<Option<Duration>> {
         let Ok(frame) = serde_json::from_str::<Frame>(text) else { return self.breach(text) };
         match &frame.r#type[..] {
             "changes" => {
@@ -309,10 +348,21 @@ impl Channel {
                 }
                 (self.cursor, self.cursor_check) = (Some(position), frame.check);
             }
+            "page" => {
+                if let Some(Shape { client, sent_at, .. }) = self.shapes.get_mut(&frame.id) {
+                    let headers = [frame.handle, frame.offset, frame.schema.to_string()];
+                    client.take_page((node, *sent_at), headers, &frame.messages);
+                }
+            }
             "ended" => {
                 if let Some(Shape { mut client, .. }) = self.shapes.remove(&frame.id) {
-                    client.end_in_channel(frame.status, frame.headers, frame.body.to_string());
+                    let has_wrong_clock = frame.status == 401 && client.has_good_token();
+                    // That status sends a new shape to HTTP.
+                    if frame.status != 413 || !client.is_new() {
+                        client.end_in_channel(frame.status, frame.headers, frame.body.to_string());
+                    }
                     self.sync(client);
+                    ensure!(!has_wrong_clock, "the node refuses a good token");
                 }
             }
             "closed" if !matches!(frame.code, Some(1000 | 1013)) => return self.breach(text),

@@ -13,7 +13,8 @@ use serde::Deserialize;
 
 use crate::body::Body;
 use crate::record::Exchange;
-use crate::{Entry, Event, Micros, Position, Query, Recorder, now};
+use crate::tokens::Token;
+use crate::{Entry, Event, Micros, Position, Query, Recorder, Tokens, now};
 
 /// Electric's client gives up on a silent connection after this long.
 const SILENCE: Duration = Duration::from_secs(45);
@@ -84,6 +85,8 @@ impl Nodes {
             failed_node: None,
             gzip: false,
             is_signed: false,
+            tokens: None,
+            token: None,
             place: Place::start(None),
             events: 0,
             rejected: false,
@@ -144,6 +147,9 @@ pub struct Client {
     failed_node: Option<usize>,
     gzip: bool,
     is_signed: bool,
+    /// If it has these, it shows the latest that it has taken from them, in place of the query's own token.
+    tokens: Option<Tokens>,
+    token: Option<Token>,
     place: Place,
     events: usize,
     /// It got a status after which Electric's client does not ask again.
@@ -194,6 +200,19 @@ impl Client {
         Self { is_signed: true, ..self }
     }
 
+    pub fn with_tokens(self, tokens: &Tokens) -> Self {
+        Self { tokens: Some(tokens.clone()), ..self }
+    }
+
+    /// Takes the present token, if its own can expire.
+    pub(crate) fn renew_token(&mut self) {
+        let present = self.tokens.as_ref().map(Tokens::present);
+        if let Some(token) = present.filter(|present| Some(present) != self.token.as_ref()) {
+            self.record(Event::Token { expires_at: token.expires_at });
+            self.token = Some(token);
+        }
+    }
+
     /// The query, and any secret that it needs.
     fn url_parameters(&self) -> Vec<(String, String)> {
         let name = if self.is_signed { "secret" } else { "shared_cache_secret" };
@@ -236,6 +255,8 @@ impl Client {
                 place: Place { live: false, ..place.clone() },
                 events: *events,
                 places: None,
+                tokens: self.tokens.clone(),
+                token: None,
                 progress: Arc::default(),
                 ..*self
             };
@@ -302,6 +323,7 @@ impl Client {
     /// One request, followed by a short pause if it failed.
     pub async fn request(&mut self) {
         self.stall().await;
+        self.renew_token();
         let (index, node) = self.nodes.choose(self.failed_node.take());
         if let Err(error) = self.exchange(node).await {
             self.failed_node = Some(index);
@@ -395,7 +417,10 @@ impl Client {
     }
 
     fn refused(&mut self, status: u16, handle: Option<String>) -> Result<()> {
-        if status != 409 {
+        if let (401, Some(tokens), Some(token)) = (status, &self.tokens, &self.token) {
+            tokens.note_refusal(token);
+            bail!("its token was refused");
+        } else if status != 409 {
             // A migration can make such a query invalid for a while. The judge decides whether one did.
             let is_retried = status == 429 || (status == 400 && self.query.is_noted());
             self.rejected = status < 500 && !is_retried;

@@ -19,6 +19,7 @@ mod oracle;
 mod pgoutput;
 mod query;
 mod record;
+mod tokens;
 
 pub use channel::{Carrier, Channel};
 pub use client::{Client, Habit, Nodes, Transport};
@@ -28,6 +29,7 @@ pub use judge::{Kind, Limits, Report, Violation, judge};
 pub use notes::{NOTE, Notes, prepare_notes};
 pub use query::{Named, Query, Related};
 pub use record::{Disturbance, Entry, Event, Micros, Record, Recorder, Refetches, now};
+pub use tokens::Tokens;
 
 /// A commit LSN.
 pub type Position = u64;

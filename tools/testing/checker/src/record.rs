@@ -45,6 +45,8 @@ pub enum Event {
         /// Whether the channel often reconnects by its own choice, and so may meet a silent node twice in a row.
         is_restless: bool,
     },
+    /// The next response is a channel's `page`.
+    OpensOnChannel,
     /// A checkpoint listed it as a member, under this handle.
     Joined(String),
     /// The rows that a client library showed, by key.
@@ -63,6 +65,10 @@ pub enum Event {
     ReadsSlowly,
     /// Its stream is signed, though it has no token.
     Signed,
+    /// From now on it shows a token that expires then.
+    Token {
+        expires_at: Micros,
+    },
     /// It ends here, and need not have the source's last state.
     Left,
 }
@@ -106,6 +112,9 @@ pub struct Disturbance {
     /// Whether nothing fails in it, as in a migration, so that it excuses no refusal.
     #[serde(default)]
     pub is_routine: bool,
+    /// Whether a node's clock is wrong in it, so that the node takes a token to expire at another time.
+    #[serde(default)]
+    pub moves_a_clock: bool,
     /// The URL of each node whose process was started in it, with a time just before that.
     #[serde(default)]
     pub starts: Vec<(String, Micros)>,

@@ -225,6 +225,7 @@ impl Round {
             allowance: allowance.map(|allowance| allowance.as_micros() as u64),
             only_channels_are_timed,
             is_routine: allowance.is_some() && episode.is_routine(),
+            moves_a_clock: episode.faults.iter().any(|fault| matches!(fault, Fault::ClockJump(..))),
             starts: self.world.cluster.nodes().flat_map(|node| take_starts(node)).collect(),
             ..Disturbance::default()
         };

@@ -1,5 +1,6 @@
 //! Compares a record with the oracle's answers.
 
+mod expiry;
 mod far_behind;
 mod protocol;
 mod refetches;
@@ -84,6 +85,7 @@ pub async fn judge(record: &Record, oracle_url: &str, limits: Limits) -> Result<
                 query,
                 in_channel,
                 in_steady_channel,
+                tokens: expiry::tokens_of(events),
                 answers,
                 abandoned_at,
                 changes,
@@ -118,6 +120,8 @@ struct Case<'a> {
     query: &'a Query,
     in_channel: bool,
     in_steady_channel: bool,
+    /// See [`expiry::tokens_of`].
+    tokens: Vec<(Micros, Micros)>,
     /// The query's steps in each history, under each of its revisions.
     answers: Vec<&'a [Vec<Step>]>,
     /// When its shape was changed.
@@ -152,7 +156,9 @@ impl<'a> Case<'a> {
         };
         let absences: Vec<_> = events.iter().filter_map(away).collect();
         let (mut began_at, mut history, mut spent) = (events[0].0, 0, Spent::default());
-        report.violations.extend(self.needless_refusal(events));
+        report
+            .violations
+            .extend(self.needless_refusal(events).into_iter().chain(self.needless_expiry(events)));
         while let Some(session) = sessions.next() {
             let (ended_at, ending) = session[session.len() - 1];
             let is_last = sessions.peek().is_none() && !matches!(ending, Event::Left);
@@ -163,6 +169,7 @@ impl<'a> Case<'a> {
             report.violations.extend(self.violation(first_sync, session));
             self.judge_latency(&reading, session, &mut report);
             report.violations.extend(self.violation(self.judge_orders(&reading, orders), session));
+            report.violations.extend(self.violation(self.judge_expiry(&reading), session));
             if matches!(ending, Event::Refetch) {
                 report.refetches += 1;
                 let reason = refetches::reason_of(session).unwrap_or("unknown");
@@ -234,6 +241,7 @@ impl<'a> Case<'a> {
             ("narrowed", self.query.named.as_ref().is_some_and(|it| !it.predicate.is_empty())),
             ("related", self.query.related.is_some()),
             ("revised", self.query.is_revised()),
+            ("expiring", !self.tokens.is_empty()),
             ("timed", self.query.is_timed()),
         ];
         reading.report.states_of =
@@ -347,6 +355,7 @@ impl<'a> Reading<'a> {
             }
             Event::Response(exchange) => {
                 self.report.responses += 1;
+                self.report.expiries += usize::from(exchange.status == 401);
                 self.report.gzipped += usize::from(exchange.headers.contains_key("content-encoding"));
                 let (old, new) = (exchange.handle.as_ref(), exchange.headers.get("electric-handle"));
                 stream.handle = unsealed(new.map_or("", String::as_str));
@@ -365,6 +374,7 @@ impl<'a> Reading<'a> {
             }
             Event::Joined(handle) => stream.join(handle),
             Event::Shown(rows) => require!(*rows == stream.rows, WrongState, "the library shows {rows:?}"),
+            Event::OpensOnChannel => self.report.channel_pages += 1,
             Event::Failure(_) => self.report.failed_requests += 1,
             Event::Garbled(error) => {
                 return Err((Kind::Protocol, format!("a garbled body or frame: {error}")));

@@ -39,7 +39,8 @@ pub(super) fn check(exchange: &Exchange, up_to_date: bool, was_invalid: bool) ->
         }
         503 => rule(header("retry-after").is_some(), "no Retry-After"),
         400 if was_invalid => Ok(()),
-        429 | 500.. => Ok(()),
+        // The rules for tokens judge a 401.
+        401 | 429 | 500.. => Ok(()),
         _ => rule(false, "a good request got a status that ends the client's stream"),
     }
 }

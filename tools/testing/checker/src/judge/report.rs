@@ -62,11 +62,14 @@ pub struct Report {
     /// Those of the states that were of windows, and of a channel's shapes.
     pub window_states: usize,
     pub channel_states: usize,
-    /// Those of named, narrowed, related, revised and timed queries.
+    /// Those of named, narrowed, related, revised, expiring and timed queries.
     pub states_of: BTreeMap<&'static str, usize>,
     pub changes: usize,
     pub responses: usize,
     pub gzipped: usize,
+    /// The responses that were 401s, and those that were first syncs on a channel.
+    pub expiries: usize,
+    pub channel_pages: usize,
     /// Responses and event streams that gave a client another handle, and no refetch.
     pub new_handles: usize,
     pub failed_requests: usize,
@@ -99,6 +102,8 @@ impl Report {
         self.changes += other.changes;
         self.responses += other.responses;
         self.gzipped += other.gzipped;
+        self.expiries += other.expiries;
+        self.channel_pages += other.channel_pages;
         self.new_handles += other.new_handles;
         self.failed_requests += other.failed_requests;
         self.refetches += other.refetches;
@@ -141,6 +146,11 @@ impl fmt::Display for Report {
         let Self { window_states, channel_states, .. } = self;
         writeln!(f, "{window_states} states were of windows, {channel_states} in channels")?;
         writeln!(f, "states by kind of query: {:?}", self.states_of)?;
+        writeln!(
+            f,
+            "{} streams ended with their tokens, and {} began on a channel",
+            self.expiries, self.channel_pages
+        )?;
         let reasons = &self.refetches_by_reason;
         writeln!(
             f,

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rand::{Rng, rngs::StdRng};
-use sv_checker::{Carrier, Channel, Clients, Habit, Named, Nodes, Query, Related, now};
+use sv_checker::{Carrier, Channel, Clients, Habit, Named, Nodes, Query, Related, Tokens, now};
 
-use super::token;
+use super::{short_tokens, token};
 use crate::workload::Workload;
 
 const FOLDERS: u32 = 12;
@@ -152,9 +152,48 @@ pub(super) fn follow(clients: &mut Clients, nodes: &Nodes, user: u32, queries: &
     clients.add_channel(channel);
 }
 
+/// More of one user's queries on the busiest shape, as a whole screen has them.
+fn screen_queries(user: u32) -> [Query; 5] {
+    let tasks = |predicate| named("tasks", user, predicate);
+    [
+        tasks("priority IS NULL OR title LIKE 'bulk%'"),
+        tasks("id % 7 = 1 AND priority NOT IN (2, 3)"),
+        tasks("").first(20, "priority NULLS FIRST, id DESC"),
+        tasks("").grouped("project_id", "priority"),
+        tasks("priority > 2").grouped("priority", "assignee_id"),
+    ]
+}
+
+/// The user's tokens expire every few seconds. The queries are opened on a channel, again and again, and every third is
+/// followed over HTTP too.
+pub(super) fn follow_briefly(
+    clients: &mut Clients,
+    nodes: &Nodes,
+    (user, tokens): (u32, Tokens),
+    queries: &[Query],
+) {
+    let carrier = if user % 3 == 2 { Carrier::Post { gzip: false } } else { Carrier::WebSocket };
+    let mut channel = Channel::new(nodes, carrier).restless().opening_shapes();
+    for (number, query) in (0..).zip(queries) {
+        let client = || Workload::client(nodes, query, user + number / 3).with_tokens(&tokens);
+        channel.add(client(), Duration::ZERO);
+        if number % 3 == 0 {
+            clients.add_later(client(), Duration::from_millis(1));
+        }
+    }
+    clients.add_channel(channel);
+}
+
 pub fn subscribe(clients: &mut Clients, nodes: &Nodes, workload: Workload) {
     for user in 0..(workload.subscriptions / 100).clamp(2, USERS) {
-        follow(clients, nodes, user, &[&queries(user)[..], &busy_queries(user)].concat());
+        let queries = [&queries(user)[..], &busy_queries(user)].concat();
+        follow(clients, nodes, user, &queries);
+        follow_briefly(
+            clients,
+            nodes,
+            (user, short_tokens(user)),
+            &[&queries[..], &screen_queries(user)].concat(),
+        );
     }
 }
 

@@ -12,13 +12,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use jsonwebtoken::{EncodingKey, get_current_timestamp};
 use serde_json::json;
-use sv_checker::{Nodes, Query, Recorder};
+use sv_checker::{Nodes, Query, Recorder, Tokens};
 use sv_testbed::{EngineOptions, Scratch};
 
 const SECRET: &str = "the-secret-of-the-campaign";
 const TOKEN_KEY: &str = "the-key-that-signs-the-tokens-of-the-campaign";
 /// Longer than any round, and than any jump of a node's clock.
 const TOKEN_SECONDS: u64 = 40 * 86_400;
+/// Other tokens last only this long. Half of it is more than the time in which a node must take a new one.
+const SHORT_LIFETIME: Duration = Duration::from_secs(6);
 
 /// The file of shapes that every node is given.
 pub struct Shapes {
@@ -45,8 +47,7 @@ impl Shapes {
     /// A node that starts meanwhile reads one whole file or the other.
     fn save(&self) -> Result<()> {
         let draft = self.scratch.join("draft");
-        let text = self.text.replace(Query::REVISION, &self.revision.to_string());
-        fs::write(&draft, format!("revision = {}\n{text}", self.revision))?;
+        fs::write(&draft, self.text.replace(Query::REVISION, &self.revision.to_string()))?;
         Ok(fs::rename(draft, self.path())?)
     }
 
@@ -90,8 +91,14 @@ fn token(user: u32) -> String {
     signed_token(user, TOKEN_KEY, get_current_timestamp() + TOKEN_SECONDS)
 }
 
+fn short_tokens(user: u32) -> Tokens {
+    Tokens::new(SHORT_LIFETIME, move |expiry| signed_token(user, TOKEN_KEY, expiry))
+}
+
+/// Each vouches for all the time before it, so no stream has a lapse of access, for which the judge has no rules.
 fn signed_token(user: u32, key: &str, expiry: u64) -> String {
-    let claims = json!({ "sub": user.to_string(), "office": { "deputy": user + 1 }, "exp": expiry });
+    let claims =
+        json!({ "sub": user.to_string(), "office": { "deputy": user + 1 }, "iat": 1, "exp": expiry });
     let key = EncodingKey::from_secret(key.as_bytes()).expect("it is long enough");
     jsonwebtoken::encode(&Default::default(), &claims, &key).expect("the claims are JSON")
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::{SeedableRng, rngs::StdRng};
 use sv_checker::{
-    Capture, Clients, Disturbance, Entry, Event, Kind, Limits, Query, Record, Recorder, Refetches, judge, now,
+    Capture, Clients, Disturbance, Entry, Event, Kind, Limits, Query, Record, Recorder, Refetches, Tokens,
+    judge, now,
 };
 use sv_testbed::{Engine, EngineOptions, Postgres, Scratch, eventually};
 
 use super::guards::Guards;
-use super::{Shapes, library, nodes};
+use super::{Shapes, TOKEN_KEY, library, nodes, signed_token};
 use crate::violations::Violations;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -24,6 +25,13 @@ const DAMAGES: [(&str, &str, &str); 4] = [
     ("(id + {revision}) % 5", "(id + 0 * {revision}) % 5", "revised"),
 ];
 
+fn schema() -> String {
+    let unused = "CREATE TABLE tasks (id int PRIMARY KEY, project_id int);
+        CREATE TABLE team_projects (team_id int, project_id int, PRIMARY KEY (team_id, project_id));
+        CREATE TABLE team_members (team_id int, user_id int, PRIMARY KEY (team_id, user_id))";
+    format!("{}; {unused}", library::schema())
+}
+
 /// A short round with one change of shapes. Returns the queries of the clients that the judge objects to, and what the
 /// guards found.
 async fn round(
@@ -33,10 +41,7 @@ async fn round(
 ) -> Result<(BTreeSet<usize>, Vec<Kind>)> {
     let (postgres, folder, mut shapes) =
         (Postgres::start().await?, Scratch::new("record")?, Shapes::of(shapes.to_owned())?);
-    let unused = "CREATE TABLE tasks (id int PRIMARY KEY, project_id int);
-        CREATE TABLE team_projects (team_id int, project_id int, PRIMARY KEY (team_id, project_id));
-        CREATE TABLE team_members (team_id int, user_id int, PRIMARY KEY (team_id, user_id))";
-    postgres.execute(&format!("{}; {unused}", library::schema())).await?;
+    postgres.execute(&schema()).await?;
     let (recorder, capture) = (Recorder::create(folder.path())?, Capture::begin(&postgres.url()).await?);
     let engine =
         Engine::start_with(shapes.given_to(EngineOptions::default().flag("--database-url", postgres.url())))
@@ -121,5 +126,44 @@ async fn damage_to_tokens_relations_narrowing_time_revisions_and_signatures_is_f
         unexplained.retain(|index| !class.contains(index));
     }
     assert_eq!(unexplained, BTreeSet::new());
+    Ok(())
+}
+
+/// Follows two queries for several lifetimes of their tokens, whose `exp` is later by so many seconds than the judge is told.
+/// Returns what it finds, and how many streams ended with a 401.
+async fn round_with_tokens(error: i64) -> Result<(BTreeSet<Kind>, usize)> {
+    let (postgres, folder, shapes) = (Postgres::start().await?, Scratch::new("record")?, Shapes::new()?);
+    postgres.execute(&schema()).await?;
+    let (recorder, capture) = (Recorder::create(folder.path())?, Capture::begin(&postgres.url()).await?);
+    let options = shapes.given_to(EngineOptions::default().flag("--database-url", postgres.url()));
+    let engine = Engine::start_with(options).await?;
+    let (nodes, mut clients) = (nodes(vec![engine.url()], recorder.clone())?, Clients::default());
+    let queries = [library::named("files", 0, "pages > 0"), library::named("kept", 0, "")];
+    // Half of the tokens are used until they are refused. It is all but certain that some device's first one is.
+    for device in 0..24 {
+        let sign = move |expiry: u64| signed_token(0, TOKEN_KEY, expiry.saturating_add_signed(error));
+        let tokens = Tokens::new(Duration::from_secs(4), sign);
+        library::follow_briefly(&mut clients, &nodes, (device, tokens), &queries);
+    }
+    for _ in 0..100 {
+        postgres.execute("UPDATE files SET pages = pages % 6 + 1 WHERE id < 9").await?;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let history = capture.finish(&postgres.url()).await?;
+    clients.finish(history.end(), PATIENCE).await?;
+    recorder.write(&Entry::History(history));
+    recorder.flush()?;
+    let limits = Limits { latency: PATIENCE, first_sync: None, allows_refusals: true };
+    let report = judge(&Record::read(folder.path())?, &postgres.url(), limits).await?;
+    println!("{report}");
+    Ok((report.violations.iter().map(|it| it.kind).collect(), report.expiries))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_token_that_lasts_too_long_or_not_long_enough_is_found() -> Result<()> {
+    let (right, long, short) =
+        tokio::try_join!(round_with_tokens(0), round_with_tokens(3600), round_with_tokens(-2))?;
+    assert!(right.0.is_empty() && right.1 > 0, "{right:?}");
+    assert_eq!((long.0, short.0), ([Kind::Leak].into(), [Kind::Refused].into()));
     Ok(())
 }
