@@ -1,6 +1,7 @@
 //! The state machine: it takes each input to the writer, to a worker, or to one and then the other.
 
 mod relations;
+mod scopes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority, Slot, Wan
 use sv_query::{Params, Plan};
 
 use self::relations::Relations;
+pub use self::scopes::Unanswered;
 use crate::budget::Budget;
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId, WorkerId};

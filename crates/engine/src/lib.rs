@@ -107,7 +107,7 @@ mod writer;
 
 pub use budget::prefetch;
 pub use encodings::Encoding;
-pub use engine::Engine;
+pub use engine::{Engine, Unanswered};
 pub use event::{Candidate, Event, Operation, Relation};
 pub use ids::{Map, PlanId, ReadId, RequestId, Set, SubscriptionId};
 pub use interface::{
