@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use sv_model::{Catalog, ColumnId, Epoch, SourceHistory};
+use sv_model::{Catalog, ColumnId, Epoch, Position, SourceHistory};
 use sv_ports::{IngestError, Outage};
 use sv_query::{
     CollationChoice, Collations, Digest, HOW_TO_PAGE, KeyChoice, Params, Plan, Query, QueryError, Shape,
@@ -67,6 +67,18 @@ struct Parsed {
     _under_way: Arc<()>,
 }
 
+/// A query whose tables have joined, whose arrangements have begun, and whose columns are in the log.
+pub(crate) struct Planned {
+    pub plan: Plan,
+    pub params: Params,
+    /// [`Query::hash`].
+    pub query: u64,
+    /// The catalog that it was planned against. The node may have gone on to another since.
+    pub catalog: Arc<Catalog>,
+    /// The revision of statistics that chose its access paths.
+    pub revised_at: Position,
+}
+
 pub(crate) struct Planner {
     node: Arc<Node>,
     /// Each shape that is being planned has a clone.
@@ -93,6 +105,18 @@ impl Planner {
         shape: &Shape,
         unreadable: &[u64],
     ) -> Result<Arc<Shared>, Refusal> {
+        for _ in 0..ATTEMPTS {
+            let Planned { plan, params, query, catalog, revised_at } = self.plan(shape, unreadable).await?;
+            if let Some(shared) = self.enter((name, query), (plan, params), catalog).await? {
+                shared.chosen_at.store(revised_at.0, Relaxed);
+                return Ok(shared);
+            }
+        }
+        Err(Refusal::overtaken())
+    }
+
+    /// The same plan, with no subscription.
+    pub async fn plan(&self, shape: &Shape, unreadable: &[u64]) -> Result<Planned, Refusal> {
         let parsed = self.parse(shape).await?;
         for _ in 0..ATTEMPTS {
             let (epoch, catalog) = self.epoch_and_catalog();
@@ -105,10 +129,7 @@ impl Planner {
             // A first sync must not start before the revision, or a node that lacks it could get the next page.
             let revised_at = plan.revised_at(&catalog);
             self.node.pass(epoch, revised_at).await?;
-            if let Some(shared) = self.enter((name, &parsed), (plan, params), catalog).await? {
-                shared.chosen_at.store(revised_at.0, Relaxed);
-                return Ok(shared);
-            }
+            return Ok(Planned { plan, params, query: parsed.query.hash(), catalog, revised_at });
         }
         Err(Refusal::overtaken())
     }
@@ -134,7 +155,7 @@ impl Planner {
                 Ok(None) | Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => return Ok(None),
                 Err(refusal) => return Err(refusal),
             };
-            if let Some(shared) = self.enter((name, &parsed), (plan, params), catalog).await? {
+            if let Some(shared) = self.enter((name, parsed.query.hash()), (plan, params), catalog).await? {
                 return Ok(Some(shared));
             }
         }
@@ -144,11 +165,10 @@ impl Planner {
     /// Gives the plan to the engine, unless that has gone on to another catalog.
     async fn enter(
         &self,
-        (name, parsed): (Digest, &Parsed),
+        (name, query): (Digest, u64),
         (plan, params): (Plan, Params),
         catalog: Arc<Catalog>,
     ) -> Result<Option<Arc<Shared>>, Refusal> {
-        let query = parsed.query.hash();
         let subscribe = move |state: &mut State| {
             let is_current = Arc::ptr_eq(state.engine.catalog(), &catalog);
             is_current.then(|| state.subscribe(name, query, plan, params)).transpose()
