@@ -52,4 +52,4 @@ Twelve clients also synced while 853 transactions moved rows between partitions 
 
 - Only the top level is sliced, and only by range or list on a built-in type. Partitions by hash, one huge branch, and a table with an index on an SQL function are counted whole, and may be refused where Postgres would have found spare memory.
 - Each engine has its own budget, so three engines that all read huge tables on one server can still fill it. The engine does not look at how many locks the application holds.
-- A count may be a second old.
+- A count may be a second old, or ten minutes for a table with no partitions and few indexes. Counting those as often made a fill two statements, which `a_fill_is_one_statement_on_an_index` caught.

@@ -9,6 +9,7 @@ SELECT json_build_object(
   'room', json_build_object('per_session', current_setting('max_locks_per_transaction')::int,
     'sessions', (SELECT sum(current_setting(name)::int) FROM unnest(
       '{max_connections,max_prepared_transactions,max_worker_processes,max_wal_senders,autovacuum_max_workers}'::text[]) name)),
+  'is_partitioned', EXISTS (SELECT FROM pg_partitioned_table WHERE partrelid = $1::oid),
   'relations', (SELECT sum(relations) FROM branches),
   'own_locks', (SELECT locks FROM branches WHERE branch = 0),
   'branches', ARRAY(SELECT json_build_object('locks', locks, 'bound', (SELECT pg_get_expr(relpartbound, 0) FROM pg_class WHERE oid = branch))

@@ -25,6 +25,8 @@ use crate::lock_needs::LockNeeds;
 const SHORTEST_MEMORY: Duration = Duration::from_secs(1);
 /// A session that polls the catalog does not hear of every new index.
 const LONGEST_MEMORY: Duration = Duration::from_secs(30);
+/// A table with no partitions and few indexes would have to gain hundreds to matter. Its reads should be one statement.
+const ORDINARY_MEMORY: Duration = Duration::from_secs(600);
 
 /// The tables that may need more locks than a session is meant to have.
 const LARGE_TABLES: &str = "SELECT to_json(ARRAY(SELECT root::int8 FROM pg_index JOIN pg_class c ON c.oid = indrelid, \
@@ -123,8 +125,13 @@ impl LockBudget {
     pub async fn needs(&self, connection: &mut Connection, table: TableId) -> Result<Arc<LockNeeds>> {
         let (at, catalog_checks) = (Instant::now(), self.catalog_checks.load(Ordering::SeqCst));
         let is_fresh = |known: &Counted| {
-            known.at.elapsed()
-                < if known.catalog_checks == catalog_checks { LONGEST_MEMORY } else { SHORTEST_MEMORY }
+            let LockNeeds { is_partitioned, whole, room, .. } = *known.needs;
+            let memory = match known.catalog_checks == catalog_checks {
+                _ if !is_partitioned && whole <= room.per_session => ORDINARY_MEMORY,
+                true => LONGEST_MEMORY,
+                false => SHORTEST_MEMORY,
+            };
+            known.at.elapsed() < memory
         };
         if let Some(known) = self.counted.lock().get(&table).filter(|known| is_fresh(known)) {
             return Ok(known.needs.clone());

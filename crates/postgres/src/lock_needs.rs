@@ -19,6 +19,7 @@ use crate::read_sql::literal;
 struct Counts {
     table: String,
     room: Room,
+    is_partitioned: bool,
     relations: u32,
     own_locks: u32,
     branches: Vec<Branch>,
@@ -67,6 +68,7 @@ impl Slice {
 pub struct LockNeeds {
     pub table: String,
     pub room: Room,
+    pub is_partitioned: bool,
     /// The table and its partitions, without their indexes.
     pub relations: u32,
     /// The locks of a read that skips no partition.
@@ -80,7 +82,7 @@ pub struct LockNeeds {
 
 impl LockNeeds {
     pub async fn count(connection: &mut Connection, table: TableId) -> Result<LockNeeds> {
-        let Counts { table, room, relations, own_locks, branches, key } =
+        let Counts { table, room, is_partitioned, relations, own_locks, branches, key } =
             connection.json(include_str!("../sql/lock_needs.sql"), &[&table.0.to_string()]).await?;
         let whole = own_locks + branches.iter().map(|branch| branch.locks).sum::<u32>();
         let largest_branch = branches.iter().map(|branch| branch.locks).max().unwrap_or(0);
@@ -93,7 +95,17 @@ impl LockNeeds {
                 own_locks + default.map_or(0, |it| it.locks) + u32::from(!key.is_whole) * largest_branch;
             slices = cut(&values, &branches, shared, room.for_a_slice());
         }
-        Ok(LockNeeds { table, room, relations, whole, slices, own_locks, largest_branch, key })
+        Ok(LockNeeds {
+            table,
+            room,
+            is_partitioned,
+            relations,
+            whole,
+            slices,
+            own_locks,
+            largest_branch,
+            key,
+        })
     }
 
     /// The column of which the slices are ranges.
