@@ -286,6 +286,14 @@ pub struct Statistics {
     pub counters: Counters,
 }
 
+impl Statistics {
+    /// The memory of all the parts together. That of the views includes their history.
+    pub fn bytes(&self) -> usize {
+        let views = self.view_bytes + self.related_bytes + self.dropped_view_bytes;
+        views + self.empty_group_bytes + self.own_row_bytes + self.buffered_bytes + self.window_bytes
+    }
+}
+
 macro_rules! counters {
     ($($(#[$about:meta])* pub $name:ident: u64,)*) => {
         /// How often things have happened since the engine started.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sv_engine::{Limits, OneThread, Threads, Tuning};
+use sv_limits::Account;
 
 use crate::collations::TextOrderPolicy;
 use crate::pool::Pool;
@@ -11,6 +12,8 @@ use crate::scans::ScanPolicy;
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The process's memory. The parts that have bounds of their own below are recorded in it, so caches make way for them.
+    pub account: Account,
     /// The rows in one page of a first sync or a catch-up.
     pub page_bytes: usize,
     /// All views together. At the bound no more are loaded, and their history may take a quarter of it.
@@ -61,6 +64,7 @@ impl Default for Config {
         let Limits { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease } =
             tuning.limits;
         Config {
+            account: Account::new(8 << 30),
             page_bytes,
             view_bytes,
             buffer_bytes,

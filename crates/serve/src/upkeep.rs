@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{Counters, Input, Statistics};
+use sv_limits::{Charge, Class};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -24,12 +25,15 @@ pub(crate) struct Upkeep {
     has_renewal_failed: bool,
     /// The engine's counters as they were last reported.
     reported: Counters,
+    /// For the parts of the engine that have bounds of their own, and for the tails.
+    charge: Charge,
 }
 
 impl Upkeep {
     pub fn new(node: Arc<Node>) -> Upkeep {
         let (renewals, has_renewal_failed, reported) = Default::default();
-        Upkeep { node, renewed: Instant::now(), renewals, has_renewal_failed, reported }
+        let charge = node.config.account.open(Class::Work);
+        Upkeep { node, renewed: Instant::now(), renewals, has_renewal_failed, reported, charge }
     }
 
     pub fn tick(&mut self, lag: &Lag) {
@@ -56,6 +60,7 @@ impl Upkeep {
         state.delays.report(now);
         state.scans.report();
         state.plan_times.report(&node.named_shapes, now);
+        self.charge.record(statistics.bytes() + state.tails.bytes());
         self.report(state, &statistics);
     }
 
@@ -97,6 +102,7 @@ impl Upkeep {
         metrics::gauge!("sharedview_window_bytes").set(statistics.window_bytes as f64);
         metrics::gauge!("sharedview_live_buffer_bytes").set(statistics.buffered_bytes as f64);
         metrics::gauge!("sharedview_tail_bytes").set(state.tails.bytes() as f64);
+        metrics::gauge!("sharedview_accounted_bytes").set(self.node.config.account.used() as f64);
         metrics::gauge!("sharedview_catching_up").set(statistics.catching_up as f64);
         let (now, then) = (statistics.counters, std::mem::replace(&mut self.reported, statistics.counters));
         metrics::counter!("sharedview_views_extended_total")

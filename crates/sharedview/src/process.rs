@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// File descriptors that authenticated clients may not use. They are for peers, the source, the log, and connections
@@ -43,6 +44,15 @@ pub fn room_for_connections(has_store: bool) -> Result<usize> {
 /// How many files the store may keep open.
 pub fn room_for_store_files() -> Result<usize> {
     Ok(share_files(file_limit()?).1)
+}
+
+/// Half of the memory that the process may use. The rest is for a store, connections and the allocator.
+pub fn room_for_serving() -> Result<usize> {
+    let (mut system, own) = (System::new()?, Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
+    let cgroup = system.process(own).and_then(Process::cgroup_limits);
+    Ok((cgroup.map_or(system.total_memory(), |limits| limits.total_memory) / 2) as usize)
 }
 
 fn file_limit() -> Result<u64> {
@@ -92,5 +102,10 @@ mod tests {
     #[test]
     fn clients_and_the_store_together_leave_the_reserved_descriptors() {
         assert_eq!([1024, 20_000, 1 << 20].map(share_files), [(480, 32), (17_790, 1186), (1_045_504, 2048)]);
+    }
+
+    #[test]
+    fn the_memory_of_the_machine_is_found() {
+        assert!((64 << 20..1 << 48).contains(&room_for_serving().unwrap()));
     }
 }

@@ -15,7 +15,7 @@ const LAYERS: [(&str, &[&str]); 16] = [
     ("collation", &["model"]),
     ("ports", &["model", "expr"]),
     ("sort", &[]),
-    ("serve", &["model", "query", "engine", "collation", "ports"]),
+    ("serve", &["model", "query", "engine", "limits", "collation", "ports"]),
     ("store", &["model", "expr", "collation", "ports"]),
     ("ingest", &["model", "ports", "sort"]),
     ("log", &["model", "ports"]),
