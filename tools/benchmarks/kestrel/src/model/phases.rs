@@ -8,7 +8,7 @@ use super::traffic::WARM_UP;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Phase {
-    /// The engine finishes the work that the clients' arrival has left it.
+    /// The log begins to move.
     Settling,
     Idle,
     /// Edits of tasks that nobody can see.
@@ -43,7 +43,7 @@ impl Profile {
         match (self.has_phases, self.mix.screens) {
             (false, _) => &[],
             (true, false) => &[Settling, Idle, Commits, Deliveries, Reconnections],
-            (true, true) => &[Settling, Settling, Idle, Commits, Deliveries, Openings, Reconnections],
+            (true, true) => &[Settling, Idle, Commits, Deliveries, Openings, Reconnections],
         }
     }
 

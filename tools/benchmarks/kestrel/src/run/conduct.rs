@@ -32,6 +32,9 @@ const FAILOVER_SECONDS: u32 = 8;
 /// that was seen lately. A change that has not arrived by then is missing.
 const QUIET: i64 = 5 * SECOND / 2;
 const LONGEST_DRAIN: i64 = 60 * SECOND;
+/// The phases begin once the engine uses only this share of the cores that it did while the clients arrived.
+const QUIET_SHARE: f64 = 0.2;
+const LONGEST_SETTLING: i64 = 120 * SECOND;
 
 pub struct Conducted {
     pub start: i64,
@@ -115,6 +118,22 @@ impl Stage {
             Ok((history, Some(producer)))
         });
         Ok(Writing { task, until, lateness })
+    }
+
+    /// Waits until the engine has finished the work that the clients' arrival left it, which would count as its idle cost.
+    pub(super) async fn await_quiet(&mut self, gathering: &[Sample]) {
+        let [first, .., last] = gathering else { return };
+        let (began, quiet) = (now(), engine_cores(first, last).map(|cores| cores * QUIET_SHARE));
+        let mut earlier = self.sample(&Request::Progress).await;
+        while now() - began < LONGEST_SETTLING {
+            sleep_until(now() + 3 * SECOND).await;
+            let later = self.sample(&Request::Progress).await;
+            if engine_cores(&earlier, &later) <= quiet {
+                return;
+            }
+            earlier = later;
+        }
+        self.say("the engine is still busy with no load, so the phases' costs will be too low".into());
     }
 
     /// Takes the clients through the phases, which begin with the first write.

@@ -76,6 +76,9 @@ pub async fn run(options: Options) -> Result<Results> {
     let mut stage = Stage::set(options).await?;
     let idle_connection_bytes = stage.weigh_idle_connections().await?;
     let gathering = stage.connect_clients().await?;
+    if stage.load.profile.has_phases {
+        stage.await_quiet(&gathering.samples).await;
+    }
     let conducted = stage.conduct().await?;
     Ok(Results { idle_connection_bytes, gathering, ..stage.gather_results(conducted).await? })
 }
