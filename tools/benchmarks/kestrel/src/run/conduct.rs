@@ -80,7 +80,12 @@ impl Stage {
 
     /// Makes a request of the workers, and reads the meters.
     pub(super) async fn sample(&mut self, request: &Request) -> Sample {
-        let (progress, mut processes) = (self.tell_workers(request).await, self.deployment.processes());
+        let progress = self.tell_workers(request).await;
+        self.read_meters(progress).await
+    }
+
+    pub(super) async fn read_meters(&mut self, progress: Progress) -> Sample {
+        let mut processes = self.deployment.processes();
         processes.extend(self.database.iter().flat_map(|database| database.processes()));
         processes.extend(self.children.iter().map(|(role, child)| (role.to_string(), child.pid())));
         processes.push(("writers".into(), std::process::id()));

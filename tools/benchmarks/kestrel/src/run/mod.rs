@@ -235,7 +235,7 @@ impl Stage {
         let usage = match self.deployment.with_clients().first() {
             Some(node) => node.pid().and_then(usage_of),
             None => {
-                let mut reading = self.sample(&Request::Progress).await.usage;
+                let mut reading = self.read_meters(Default::default()).await.usage;
                 reading.remove("edge").or(reading.remove("serve"))
             }
         };
