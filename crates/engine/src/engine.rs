@@ -85,7 +85,7 @@ impl Engine {
                 self.writer.start(checkpoint);
             }
             Input::Batch(batch) => self.follow(&batch),
-            Input::Subscribe { query, plan, params } => self.subscribe(query, *plan, params),
+            Input::Subscribe { query, plan, params } => self.subscribe(query, plan, params),
             Input::Unsubscribe(id) => self.end(id, Ending::Unsubscribed),
             Input::FirstSync { request, subscription, at, after } => {
                 match workers.owner_of(subscription).zip(workers.subscription(subscription)) {
@@ -358,7 +358,7 @@ impl Engine {
         self.follow_related(batch, views);
     }
 
-    fn subscribe(&mut self, query: u64, plan: Plan, params: Params) {
+    fn subscribe(&mut self, query: u64, plan: Arc<Plan>, params: Params) {
         let shared @ Shared { tuning, epoch, catalog, .. } = self.shared();
         if self.workers.subscription_count() >= tuning.limits.max_subscriptions
             || self.constant_bytes() > tuning.limits.constant_bytes()

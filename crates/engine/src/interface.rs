@@ -26,7 +26,7 @@ pub enum Input {
     /// The answer is [`Effect::Subscribed`], unless the engine is full.
     Subscribe {
         query: u64,
-        plan: Box<Plan>,
+        plan: Arc<Plan>,
         params: Params,
     },
     Unsubscribe(SubscriptionId),

@@ -98,12 +98,12 @@ impl Plans {
     }
 
     /// Finds the plan, or adds it. It is kept until its last subscription is removed.
-    pub fn share(&mut self, views: &mut Views, plan: Plan) -> PlanId {
+    pub fn share(&mut self, views: &mut Views, plan: Arc<Plan>) -> PlanId {
         let candidates = self.by_digest.entry(plan.digest).or_default();
         if let Some(id) = candidates.iter().find(|id| self.entries[**id].plan.plan.is_same_as(&plan)) {
             return *id;
         }
-        let plan = views.attach(Arc::new(plan));
+        let plan = views.attach(plan);
         self.entries.insert_with_key(|id| {
             candidates.push(id);
             for path in plan.routes()[0].iter().map(|path| plan.path(*path)) {

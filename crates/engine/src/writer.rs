@@ -132,7 +132,7 @@ impl Writer {
     }
 
     /// Finds the plan, or adds it. It is kept until its last subscription is removed.
-    pub fn share_plan(&mut self, plan: Plan) -> PlanId {
+    pub fn share_plan(&mut self, plan: Arc<Plan>) -> PlanId {
         self.shared.plans.share(&mut self.shared.views, plan)
     }
 

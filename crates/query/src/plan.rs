@@ -69,6 +69,9 @@ impl Plan {
 
     /// Whether either plan can be run in place of the other, with the other's constants.
     pub fn is_same_as(&self, other: &Plan) -> bool {
+        if std::ptr::eq(self, other) {
+            return true;
+        }
         // The digest stands for what the two took from the catalog. A new field must be compared, or be named here.
         let Plan {
             digest,

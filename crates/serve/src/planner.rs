@@ -69,7 +69,7 @@ struct Parsed {
 
 /// A query whose tables have joined, whose arrangements have begun, and whose columns are in the log.
 pub(crate) struct Planned {
-    pub plan: Plan,
+    pub plan: Arc<Plan>,
     pub params: Params,
     /// [`Query::hash`].
     pub query: u64,
@@ -129,7 +129,13 @@ impl Planner {
             // A first sync must not start before the revision, or a node that lacks it could get the next page.
             let revised_at = plan.revised_at(&catalog);
             self.node.pass(epoch, revised_at).await?;
-            return Ok(Planned { plan, params, query: parsed.query.hash(), catalog, revised_at });
+            return Ok(Planned {
+                plan: Arc::new(plan),
+                params,
+                query: parsed.query.hash(),
+                catalog,
+                revised_at,
+            });
         }
         Err(Refusal::overtaken())
     }
@@ -155,7 +161,9 @@ impl Planner {
                 Ok(None) | Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => return Ok(None),
                 Err(refusal) => return Err(refusal),
             };
-            if let Some(shared) = self.enter((name, parsed.query.hash()), (plan, params), catalog).await? {
+            if let Some(shared) =
+                self.enter((name, parsed.query.hash()), (Arc::new(plan), params), catalog).await?
+            {
                 return Ok(Some(shared));
             }
         }
@@ -166,7 +174,7 @@ impl Planner {
     async fn enter(
         &self,
         (name, query): (Digest, u64),
-        (plan, params): (Plan, Params),
+        (plan, params): (Arc<Plan>, Params),
         catalog: Arc<Catalog>,
     ) -> Result<Option<Arc<Shared>>, Refusal> {
         let subscribe = move |state: &mut State| {

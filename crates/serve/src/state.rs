@@ -222,7 +222,7 @@ impl State {
         &mut self,
         name: Digest,
         query: u64,
-        plan: Plan,
+        plan: Arc<Plan>,
         params: Params,
     ) -> Result<Arc<Shared>, Refusal> {
         assert!(
@@ -248,9 +248,7 @@ impl State {
             return Err(OVER_CAPACITY);
         }
         let scanned_tables = self.scans.add(&plan, &params);
-        let mut effects = self
-            .engine
-            .step(self.started.elapsed(), Input::Subscribe { query, plan: Box::new(plan), params });
+        let mut effects = self.engine.step(self.started.elapsed(), Input::Subscribe { query, plan, params });
         let Some(Effect::Subscribed { subscription, identity, plan, is_new_plan }) = effects.pop() else {
             self.scans.remove(&scanned_tables);
             return Err(Refusal::unavailable("this node has too many subscriptions"));
