@@ -14,7 +14,7 @@ If a client has no `user`, and either a token that is no JWT or named shapes and
 
 ## Cost and limits
 
-Those apps must add `user` to have rows offline. A `token` function that returns nothing is still taken to mean that nobody is signed in.
+Those apps must add `user` to have rows offline. [A later fix](cookie-gives-writes-and-rows-to-the-next-user.md) covers a `token` function that returns nothing, and the other stores.
 
 ## Test
 

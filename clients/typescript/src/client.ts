@@ -204,7 +204,8 @@ export class LiveClient implements Client {
       await Promise.race([token.update().catch(() => (needsToken ? patience : undefined)), patience])
       if (!needsToken || token.answers > 0) break
     }
-    const isDisowned = saved && this.#ownership.disowns(saved.resume)
+    // If they were fetched with no token, only a cookie has said whose rows these are.
+    const isDisowned = saved && ((needsToken && !saved.resume.user) || this.#ownership.disowns(saved.resume))
     // An earlier build saved no label, so only the engine can say whether the rows are for these claims.
     if (saved?.resume.user && !saved.resume.account)
       saved = { ...saved, resume: { ...saved.resume, claims: saved.resume.claims ?? 0 } }

@@ -7,7 +7,7 @@
 import type { Delta, Label } from "./delta.js"
 import type { ClientParts, Publication } from "./device/attachment.js"
 import { claimsOf } from "./identity.js"
-import { isProxied } from "./keys.js"
+import { isPersonal } from "./keys.js"
 import type { Timer } from "./timing.js"
 
 /** In milliseconds. How long after a change of claims the rows go, unless the engine has confirmed them. */
@@ -81,10 +81,10 @@ export class Ownership {
     this.#compare(claims, this.#claims ?? (claims || undefined))
   }
 
-  /** The app says that its user may have changed. With no token and no `user`, only a proxy's cookie can tell. */
+  /** The app says that its user may have changed. With no token and no `user`, only a cookie can tell. */
   refreshed() {
     const { token, core } = this.#client
-    if (!token.text && !this.account && [...core.state.results.keys()].some(isProxied)) this.#doubt(0)
+    if (!token.text && !this.account && [...core.state.results.keys()].some(isPersonal)) this.#doubt(0)
   }
 
   published({ isCheckpoint }: Publication) {

@@ -3,6 +3,8 @@
 import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
+import type { ClientOptions } from "../src/index.js"
+import { decode, encode } from "../src/writes/saved.js"
 import type { SentWrite } from "../src/writes.js"
 import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
@@ -78,6 +80,19 @@ for (const [from, to, hasUser] of [
   )
 }
 
+knownIssue("a write stays in its organization if only the API goes by that claim", /another organization/, () =>
+  deliver(3, SCRIPT, async (api, world) => {
+    world.engine.claims = ["/sub"]
+    const page = await writeOffline(api, api.open({ ...ADA, company: "acme" }))
+    page.become({ ...ADA, company: "rival" })
+    api.route = direct
+    await world.run(15_000)
+    page.become({ ...ADA, company: "acme" })
+    await goOnline(api, [1])
+    api.judge()
+  }),
+)
+
 story("a claim that no shape uses holds no write, whether it changes at each call or at a renewal", async (api) => {
   let count = 0
   const page = await writeOffline(api, api.open(ADA, { token: () => tokenFor({ ...ADA, count: count++ }) }))
@@ -101,6 +116,25 @@ story("a write under other claims waits for the engine's answer, and not for an 
   isDown = false
   await goOnline(api, [])
   assert.deepEqual(heldIn(page), ["1 organization /clinic"])
+})
+
+story("a write can be released if the engine is live and will not name its claims", async (api, world) => {
+  const fetch: typeof world.engine.fetch = async (url, init) =>
+    url.endsWith("/v1/shapes") ? new Response("", { status: 503 }) : world.engine.fetch(url, init)
+  ;(await writeOffline(api, api.open({ ...ADA, hash: 1 }))).crash()
+  const page = api.open({ ...ADA, hash: 2 }, { fetch })
+  await goOnline(api, [])
+  assert.deepEqual(heldIn(page), ["1 organization /hash"])
+  page.writes.release(page.writes.held[0]!.id)
+  await goOnline(api, [1])
+})
+
+story("a claim that OpenID Connect renews makes no write wait for the engine", async (api, world) => {
+  const fetch: typeof world.engine.fetch = (url, init) =>
+    url.endsWith("/v1/shapes") ? offline() : world.engine.fetch(url, init)
+  ;(await writeOffline(api, api.open({ ...ADA, sid: 1, uti: 1 }, { fetch }))).crash()
+  api.open({ ...ADA, sid: 2, uti: 2 }, { fetch })
+  await goOnline(api, [1])
 })
 
 story("a device that starts offline remembers which claims count", async (api, world) => {
@@ -337,6 +371,18 @@ story("a write waits if nothing shows that the token is its `user`'s, until the 
   page.writes.release(page.writes.held[0]!.id)
   await goOnline(api, [1])
   api.judge()
+})
+
+story("a write that is held since nothing proves its `user` can be cancelled", async (api) => {
+  const page = api.open(ADA, { user: () => 7 })
+  page.write()
+  page.write()
+  await goOnline(api, [])
+  page.cancel(1)
+  await goOnline(api, [])
+  assert.deepEqual([page.pending, heldIn(page)], [[2], ["2 user"]])
+  page.writes.release(page.writes.held[0]!.id)
+  await goOnline(api, [2])
 })
 
 story("with `author`, a stale `user` misfiles no write on a device that remembers nothing", async (api) => {
@@ -667,20 +713,21 @@ function withTimes(api: Delivery, lead: number): typeof direct {
     )
 }
 
-for (const [call, isReloaded, setBack] of [
+for (const [call, isReloaded, setBack, lead = setBack] of [
   ["owners", false, 0],
   ["owners", true, 0],
   ["read", true, DAY],
-] as const) {
+  ["owners", true, 0, -DAY],
+] as [string, boolean, number, number?][]) {
   const name = `if \`${call}\` fails for good, a new write goes, and the saved ones that it has passed are held`
-  story(`${name}${isReloaded ? " after a reload" : ""}`, async (api, world) => {
+  story(`${name}${isReloaded ? " after a reload" : ""}${lead < 0 ? ", by a fast clock" : ""}`, async (api, world) => {
     const { records } = api.browser
     ;(await writeOffline(api, await writeOffline(api, api.open(ADA)))).crash()
     world.clock.now -= setBack
     const fail = () => Promise.reject(new Error("Encountered full disk while opening backing store"))
     Object.assign(records, { [call]: fail, write: fail })
     let page = api.open(ADA)
-    api.route = withTimes(api, setBack)
+    api.route = withTimes(api, lead)
     await Promise.all([page.write().confirmed, world.run(30_000)])
     assert.match(`${api.marks} ${page.writes.error} ${page.told}`, /^3 undefined .*writes are sent without it/)
     if (isReloaded) page.crash()
@@ -699,6 +746,37 @@ for (const [call, isReloaded, setBack] of [
     assert.deepEqual([page.pending, api.stored], [[], []])
   })
 }
+
+story(
+  "a tab that sends a closed tab's write without the store records that it may pass saved ones",
+  async (api, world) => {
+    const { records } = api.browser
+    ;(await writeOffline(api, api.open(ADA))).crash()
+    const fail = () => Promise.reject(new Error("Encountered full disk while opening backing store"))
+    Object.assign(records, { owners: fail, read: fail, write: fail })
+    const [first, second] = [api.open(ADA), api.open(ADA)]
+    await world.run(30_000)
+    first.write()
+    await world.run()
+    first.crash()
+    await goOnline(api, [2])
+    for (const name of ["owners", "read", "write"]) Reflect.deleteProperty(records, name)
+    await goOnline(api, [2])
+    assert.deepEqual(heldIn(second), ["1 overtaken"])
+  },
+)
+
+story("a saved write that is sent while an earlier one cannot be read is not overwritten by that", async (api) => {
+  const { records } = api.browser
+  for (let visits = 0; visits < 2; visits++) (await writeOffline(api, api.open(ADA))).crash()
+  const [read, [earlier]] = [records.read.bind(records), api.stored]
+  records.read = (owner) => (owner === earlier ? new Promise(() => {}) : read(owner))
+  const page = api.open(ADA)
+  await goOnline(api, [2], 60_000)
+  records.read = read
+  await goOnline(api, [2])
+  assert.deepEqual(heldIn(page), ["1 overtaken"])
+})
 
 story("a write follows that of a tab which has told nobody of it", async (api) => {
   api.browser.losesNewsOfWrites = true
@@ -1016,19 +1094,32 @@ story("if nobody has that writer, its writes are held without their arguments, a
   assert.deepEqual([api.applied[1]!.sub, writes.held, api.stored], ["ben", [], []])
 })
 
-story("with no token and no `user`, a saved write is not sent with the next user's cookie", async (api, world) => {
-  function open(sub: string) {
-    const gateway = throughGateway(world, sub)
-    const fetch: typeof gateway.fetch = (url, init) =>
-      gateway.fetch!(url, { ...init, body: init.body && `${init.body}`.replace("{", `{"token":"session-${sub}",`) })
-    const { script, client } = api.browser.open(sub, [], { ...gateway, fetch, token: undefined, onError() {} })
-    const send = (write: SentWrite) => api.route(() => api.apply(write, tokenFor({ sub })), write)
-    return { client, writes: script.createWrites(client, { send, guesses: { mark(_, _args: object) {} } }) }
+/** A page with neither a token nor a `user`. The gateway and the API go by a cookie, which all tabs share. */
+function openWithCookie(api: Delivery, cookie: { sub: string }, author?: () => string) {
+  const fetch: ClientOptions["fetch"] = (url, init) => {
+    const body = init.body && `${init.body}`.replace("{", `{"token":"session-${cookie.sub}",`)
+    return throughGateway(api.browser.world, cookie.sub).fetch!(url, { ...init, body })
   }
+  const { script, client } = api.browser.open(cookie.sub, [], {
+    fetch,
+    transport: "sse",
+    token: undefined,
+    onError() {},
+  })
+  const send = (write: SentWrite) => api.route(() => api.apply(write, tokenFor(cookie)), write)
+  return { client, writes: script.createWrites(client, { send, author, guesses: { mark(_, _args: object) {} } }) }
+}
+
+story("with no token and no `user`, a saved write is not sent with the next user's cookie", async (api, world) => {
+  const open = (sub: string) => openWithCookie(api, { sub }, () => sub)
   api.route = offline
   const ada = open("ada")
   await Promise.all([ada.writes.run("mark", { mark: 1 }).saved, world.run()])
   await Promise.all([ada.client.close(), world.run()])
+  // `4bf6f264` saved such a write without an `author` too.
+  const [owner, record] = [api.stored[0]!, api.browser.records.byOwner.get(api.stored[0]!)!]
+  const saved = decode(owner, record.get("head")!)!.writes!
+  record.set("head", encode({ writes: saved.map((it) => ({ ...it, authorId: undefined })) }))
   const ben = open("ben")
   ben.writes.run("mark", { mark: 2 })
   await goOnline(api, [2])
@@ -1036,6 +1127,37 @@ story("with no token and no `user`, a saved write is not sent with the next user
   const { writes } = open("ada")
   await world.run()
   writes.release(writes.held[0]!.id)
+  await goOnline(api, [2, 1])
+  assert.equal(api.applied[1]!.sub, "ada")
+})
+
+story(
+  "a write fails if only a cookie would say whose it is, since that can change under its page",
+  async (api, world) => {
+    const cookie = { ...ADA }
+    const { writes } = openWithCookie(api, cookie)
+    await world.run()
+    api.route = offline
+    const failed = assert.rejects(writes.run("mark", { mark: 1 }).confirmed, /give createClient a `token` or a `user`/)
+    failed.catch(() => {})
+    cookie.sub = "ben"
+    await goOnline(api, [])
+    await failed
+  },
+)
+
+story("with only an `author`, a write waits for that user, and delays no other", async (api, world) => {
+  const cookie = { ...ADA }
+  const first = openWithCookie(api, cookie, () => cookie.sub)
+  await world.run()
+  api.route = offline
+  await Promise.all([first.writes.run("mark", { mark: 1 }).saved, world.run()])
+  cookie.sub = "ben"
+  first.writes.run("mark", { mark: 2 })
+  await goOnline(api, [2])
+  assert.deepEqual([first.writes.pending.filter(({ args }) => Object(args).mark === 1), first.writes.held], [[], []])
+  await Promise.all([first.client.close(), world.run()])
+  openWithCookie(api, ADA, () => "ada")
   await goOnline(api, [2, 1])
   assert.equal(api.applied[1]!.sub, "ada")
 })

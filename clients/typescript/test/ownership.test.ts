@@ -7,7 +7,7 @@ import { MemoryStore } from "./helpers.js"
 import { PROXY } from "./model/engine.js"
 import { MemoryRecords } from "./model/records.js"
 import { story } from "./model/story.js"
-import { tokenOf, type World } from "./model/world.js"
+import { throughGateway, tokenOf, type World } from "./model/world.js"
 
 /** The model's handles name the user and the team for whom a query was fetched. */
 const handles = ({ client }: World) => Array.from(client.state().queries.values(), (it) => it!.handle).join()
@@ -48,6 +48,30 @@ story("rows from behind a cookie go if the proxy does not answer after a refresh
   await world.run(8500, () => true)
   assert.equal(query.status, "loading")
 })
+
+for (const next of ["ben", "nobody, offline"]) {
+  story(
+    `named rows from behind a cookie go after a refresh for ${next}`,
+    async (world) => {
+      let sub = "ada"
+      const fetch = (url: string, init: RequestInit) => {
+        const body = init.body && `${init.body}`.replace("{", `{"token":"session-${sub}",`)
+        return sub === "nobody, offline"
+          ? new Promise<never>(() => {})
+          : throughGateway(world, sub).fetch!(url, { ...init, body })
+      }
+      const query = world.start({ fetch, token: undefined, store: undefined }).query("others")
+      await world.run()
+      assert.match(`${query.status} ${handles(world)}`, /^live others ada/)
+      sub = next
+      void world.client.refresh()
+      await world.run(8500)
+      assert.doesNotMatch(handles(world), /ada/)
+      assert.equal(query.status, next === "ben" ? "live" : "loading")
+    },
+    { transport: "sse" },
+  )
+}
 
 for (const claim of ["nonce", "request"]) {
   story(`a ${claim} in each token neither costs the rows in an outage, nor lets another team's stay`, async (world) => {
@@ -266,6 +290,20 @@ story("a checkpoint that a refetch has held back confirms no new claims", async 
   await world.clock.pass(8500)
   assert.equal(query.status, "loading")
 })
+
+for (const [kind, token] of Object.entries({ "no `token`": undefined, "an empty one": () => undefined })) {
+  story(`with no \`user\` and ${kind}, a store's personal rows are not shown to the next cookie`, async (world) => {
+    const [store, headers] = [new MemoryStore(), { authorization: `Bearer ${tokenOf("ada")}` }]
+    const fetch = (url: string, init: RequestInit) => world.engine.fetch(url, { ...init, headers })
+    const hers = world.start({ fetch, store, token }).query({ url: `${PROXY}/others` })
+    await world.run()
+    assert.equal(hers.status, "live")
+    const offline = () => Promise.reject(new TypeError("fetch failed"))
+    const his = world.start({ fetch: offline, store, token }).query({ url: `${PROXY}/others` })
+    await world.clock.pass(1000)
+    assert.deepEqual([his.status, his.rows], ["loading", []])
+  })
+}
 
 story("with `user`, rows outlast the renewal of a token that is not a JWT", async (world) => {
   let text = "first"

@@ -732,6 +732,7 @@ tabStory("tabs with no `user` share no rows if their tokens differ and are no JW
 for (const [kind, tokenOf] of Object.entries({
   "another token that is no JWT": (sub: string) => `session-${sub}`,
   "another cookie": () => undefined,
+  "another cookie, if `token` returns nothing": () => () => undefined,
 })) {
   tabStory(`with no \`user\`, saved rows are not shown under ${kind}`, async (browser, ...tabs) => {
     for (const tab of tabs) tab.crash()

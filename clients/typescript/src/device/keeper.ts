@@ -97,10 +97,10 @@ class Keeper implements Attachment {
   }
 
   opening(key: QueryKey) {
-    const { token, user } = this.client.options
+    const { user } = this.client.options
     if (!user && isProxied(key)) throw new TypeError(NEEDS_USER)
-    // With no token, either nobody is signed in, or a gateway adds one by a cookie.
-    if (!user && !token && isPersonal(key) && !this.#isNameless) {
+    // While there is no token, either nobody is signed in, or a gateway adds one by a cookie.
+    if (!user && isPersonal(key) && !this.#isNameless) {
       this.#isNameless = true
       if (this.#identity !== undefined) this.identify()
     }

@@ -2,15 +2,16 @@
 // a query that has shown the page's rows keeps them until its own are loaded, at the page's position or a later one.
 //
 // The queries that hydrate together give way together, so that they stay at one position. One that outlasts its patience
-// is `loading`, and the others go on.
+// is `loading`, and the others go on. So is one that hydrates later, unless their rows are still the page's.
 
 import type { Query, Snapshot } from "../api.js"
 import { LiveClient } from "../client.js"
-import type { Delta } from "../delta.js"
+import type { Delta, QueryKey, RowKey } from "../delta.js"
 import { wholeOf } from "../device/leader.js"
 import { hydrated } from "../hydration.js"
 import { CONFIRMING_TIME } from "../ownership.js"
 import { type Guesses, type LiveQuery, listen, type Overlay } from "../query.js"
+import type { State } from "../state.js"
 import { MAX_TIME, type Timer } from "../timing.js"
 import { LOADING, type Opener } from "./session.js"
 
@@ -67,7 +68,7 @@ export class ServerPage {
     const isReady = own && this.#hasReached && !this.#isAwaited(own)
     if (own?.status === "error" || (isReady && !this.#isWhole)) return this.#release(key)
     this.#held.add(key)
-    if (!this.#isPatient) return LOADING
+    if (!this.#isPatient || this.#hasMovedOn) return LOADING
     const { query, snapshot } = this.#render(key, open)
     const { host, core } = this.#frozen!.parts()
     this.#guesses ??= this.client.parts().host.overlay?.over(core.state, host.results)
@@ -145,6 +146,14 @@ export class ServerPage {
     return (token.user ?? user) === user && !isOtherAccount && !host.hasRefreshed && this.client.status !== "closed"
   }
 
+  /** Whether some component has rows of its own that the page's commit may not have had. */
+  get #hasMovedOn(): boolean {
+    if (this.#isWhole) return false
+    const shown = new Set(Array.from(this.open.values(), ({ query }) => this.#released.has(query) && query.key))
+    const { state } = this.client.parts().core
+    return [...state.results.keys()].some((key) => shown.has(key.split("#")[0]!) && !isAsIn(this.#state, state, key))
+  }
+
   get #hasReached(): boolean {
     const { status, position } = this.client
     return ["behind", "live"].includes(status) && position! >= BigInt(this.#state.resume.cursor ?? 0)
@@ -194,6 +203,15 @@ export class ServerPage {
   #tell() {
     for (const listener of [...this.#listeners]) listener(undefined)
   }
+}
+
+/** Whether a result has the rows that it has on the page. */
+function isAsIn(page: Delta, { results, rows }: State, key: QueryKey): boolean {
+  const [{ members, saved }, former] = [results.get(key)!, page.members.get(key)]
+  const isSame = (row: RowKey) =>
+    former?.has(row) &&
+    saved.columns.every(({ name }) => page.rows.get(row)!.after![name] === rows.get(row)!.text[name])
+  return page.queries.has(key) && members.size === (former?.size ?? 0) && [...members.keys()].every(isSame)
 }
 
 /** A client with the same parsers, which shows this state and fetches nothing. */

@@ -1,6 +1,7 @@
 // The writes that wait for the app or its user, since sending them might misfile them, and those that the app has released.
 
 import type { HoldReason } from "./api.js"
+import type { Author } from "./author.js"
 import type { Outbox } from "./outbox.js"
 import type { Present } from "./present.js"
 import { type Entry, isFor, type Server } from "./saved.js"
@@ -10,7 +11,7 @@ import type { Writers } from "./writers.js"
 export class Hold extends Error {
   constructor(
     message: string,
-    /** The token is the author's, so it can at least have the write refused. */
+    /** The token is the author's, or nothing says otherwise, so it can at least have the write refused. */
     readonly isAuthors: boolean,
     /** There is none if the hold will end by itself. */
     readonly reason?: HoldReason,
@@ -38,19 +39,23 @@ export class Holds {
   owns(entry: Entry): boolean {
     if (!isFor(entry, this.server)) return false
     const author = this.present.authorOf(entry)
-    // With no token and no `user`, a cookie may have said who made it.
-    const isNameless = !author.user && !author.claims && this.writers.areNamed
-    const isThisPages = this.outbox.isOwn(entry) || this.present.isReleased(entry)
-    if (!author.isUnknown && (!isNameless || isThisPages) && this.present.owns(author)) return true
+    const isNamed = !this.goesByCookie(author) || this.present.hasAuthorId(entry) || this.present.isReleased(entry)
+    if (!author.isUnknown && isNamed && this.present.owns(author)) return true
     if (this.present.isSameWithoutSubject(author)) return true
     return this.#mayBeAnybodys(entry) && this.writers.rows().has(entry.writer)
+  }
+
+  /** Whether an author has no token and no `user`, although the engine needs a token. A gateway then adds one. */
+  goesByCookie({ user, claims }: Author): boolean {
+    return !user && !claims && this.writers.areNamed
   }
 
   /** The writes that name nobody, and may be this user's. Whoever has sent a writer's first write has a row for it. */
   unclaimed(): Entry[] {
     const others = this.outbox.entries.filter((entry) => this.#mayBeAnybodys(entry) && !this.owns(entry))
     const unsent = new Set(others.filter(({ number }) => number === 1).map(({ writer }) => writer))
-    const isAnothers = ({ author }: Entry) => this.present.isSameWithoutSubject(author) === false
+    const isAnothers = (entry: Entry) =>
+      (this.present.isSameWithoutSubject(entry.author) ?? this.present.hasAuthorId(entry)) === false
     return others.filter((entry) => unsent.has(entry.writer) && !this.outbox.isCancelled(entry) && !isAnothers(entry))
   }
 

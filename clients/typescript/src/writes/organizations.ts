@@ -33,6 +33,9 @@ export class Organizations {
   #answeredAt = 0
   #asking?: Promise<void>
   #failure?: unknown
+  /** Whether the client was live at its last request, which failed. */
+  #isRefused = false
+  #isLive = false
 
   constructor(
     private readonly parts: ClientParts,
@@ -57,6 +60,7 @@ export class Organizations {
 
   /** Notes the kinds of the open queries. It asks ahead of need, so that a device that goes offline knows the names. */
   update(present: Author, isLive: boolean) {
+    this.#isLive = isLive
     for (const key of this.parts.core.queries.keys()) {
       if (isProxied(key) ? this.#hasProxied : this.#hasNamed || !isPersonal(key)) continue
       if (isProxied(key)) this.#hasProxied = true
@@ -80,19 +84,22 @@ export class Organizations {
   /** The claims that differ and may count, with the reason if the client cannot tell whether they do. */
   possible(author: Author, present: Author): { claims: string[]; doubt?: string; isAsking?: boolean } {
     const claims = this.certain(author, present)
-    const others = claims.length > 0 ? [] : this.#others(author, present)
+    const others = claims.length > 0 ? [] : this.#doubtful(author, present)
     if (others.length === 0) return { claims }
     const doubt = this.#lastingDoubt(author, present)
     if (this.#hasNamed && !this.#named && !this.#answeredAt)
       return { claims: others, doubt: this.#unanswered, isAsking: !this.#failure }
-    // OpenID Connect defines the volatile claims, so no app can mean an organization by them.
-    return { claims: doubt ? others.filter((path) => !isVolatile(path.slice(1))) : [], doubt }
+    return { claims: doubt ? others : [], doubt }
   }
 
-  /** Why a write must wait for the engine, if it must. A deploy may have made another claim count since its last answer. */
-  awaited(author: Author, present: Author): string | undefined {
+  /**
+   * The claims for which a write must wait for the engine, if any. A deploy may have made one count since its last answer.
+   * An engine that serves rows and `isRefused` may never answer, as behind a gateway.
+   */
+  awaited(author: Author, present: Author): { claims: string[]; doubt: string; isRefused: boolean } | undefined {
     if (!this.#hasNamed || isRecent(this.#answeredAt) || this.certain(author, present).length > 0) return
-    return this.differ(author, present) ? this.#unanswered : undefined
+    const claims = this.#doubtful(author, present)
+    return claims.length > 0 ? { claims, doubt: this.#unanswered, isRefused: this.#isRefused } : undefined
   }
 
   /** Asks the engine if a write waits for it. */
@@ -145,6 +152,11 @@ export class Organizations {
     return differences(author, present, (path) => (path === OPAQUE ? false : undefined))
   }
 
+  /** OpenID Connect defines the volatile claims, so no app can mean an organization by them. */
+  #doubtful(author: Author, present: Author): string[] {
+    return this.#others(author, present).filter((path) => !isVolatile(path.slice(1)))
+  }
+
   #verdict(path: string): boolean | undefined {
     // Two issuers may give one `sub` to different people. An app that names its claims has said whether they can.
     if (path === ISSUER && !this.#declared) return true
@@ -178,6 +190,7 @@ export class Organizations {
       .finally(() => {
         request.abort()
         this.#asking = undefined
+        this.#isRefused = this.#isLive && this.#failure !== undefined
         this.revision++
         this.changed()
       })

@@ -56,8 +56,10 @@ export class Outbox {
   readonly #notes = new Map<string, Note>()
   readonly #heard: Message = []
   #unread?: { count: number; since: number }
-  /** The writes that were placed while the store could not be read. */
+  /** The writes that were placed, or that another tab told of, while the store could not be read. */
   readonly #overtaking = new WeakSet<Entry>()
+  /** The writes that were read while the rest of the store could not be, until it can. */
+  #readAlone = new WeakSet<Entry>()
   #time = 0
   #failures = 0
   #recalling?: Promise<unknown>
@@ -94,9 +96,14 @@ export class Outbox {
     return this.#isStored.get(entry) === false
   }
 
-  /** Whether it may pass saved writes, since it was given its place without the store. */
+  /** Whether it was given its place without the store. */
   isOvertaking(entry: Entry): boolean {
     return this.#overtaking.has(entry)
+  }
+
+  /** Whether the store may have earlier writes that this client does not know. */
+  mayPassSaved(entry: Entry): boolean {
+    return this.isGivenUp && (this.isOvertaking(entry) || this.#readAlone.has(entry))
   }
 
   /** New writes must not have to follow this writer's. */
@@ -234,14 +241,20 @@ export class Outbox {
     if (message !== this.error?.message) this.error = failure && new Error(message, failure)
     const byId = new Map(this.entries.map((entry) => [idOf(entry), entry]))
     const inStore = new Set<Entry>()
-    const take = ({ writes = [], areCancelled }: Saved): Entry[] => {
+    if (!failure) this.#readAlone = new WeakSet()
+    const take = ({ writes = [], areCancelled }: Saved, ifUnread: WeakSet<Entry>): Entry[] => {
       if (areCancelled) for (const entry of writes) this.#cancelled.add(idOf(entry))
       const kept = writes.filter((entry) => !isAmong(this.#done, entry))
-      for (const entry of kept) if (!byId.has(idOf(entry))) byId.set(idOf(entry), entry)
+      for (const entry of kept.filter((it) => !byId.has(idOf(it)))) {
+        byId.set(idOf(entry), entry)
+        if (failure) ifUnread.add(entry)
+      }
       return kept.map((entry) => byId.get(idOf(entry))!)
     }
-    for (const saved of this.#stored!.known.values()) for (const entry of take(saved)) inStore.add(entry)
-    for (const saved of heard) for (const entry of take(saved)) if (saved.isSaved) this.#isStored.set(entry, true)
+    for (const saved of this.#stored!.known.values())
+      for (const entry of take(saved, this.#readAlone)) inStore.add(entry)
+    for (const saved of heard)
+      for (const entry of take(saved, this.#overtaking)) if (saved.isSaved) this.#isStored.set(entry, true)
     for (const entry of byId.values()) {
       if (inStore.has(entry) || (!failure && this.#isStored.has(entry))) this.#isStored.set(entry, inStore.has(entry))
     }

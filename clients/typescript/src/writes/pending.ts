@@ -27,6 +27,7 @@ import { Sender, type SenderHost } from "./sender.js"
 import { isOld, refusalsIn, TOO_OLD, Writers } from "./writers.js"
 
 const DOUBTFUL = "the user or the organization may have changed as it was made: await refresh() first"
+const NAMELESS = "nothing says whose it is: give createClient a `token` or a `user`"
 const NO_WRITERS =
   "a page cannot show its rows beside earlier writes: have the server load `writers` before `dehydrate`"
 
@@ -397,6 +398,9 @@ export class PendingWrites implements Writes, Overlay {
       return !present.owns(shown) || (isDuringRefresh === true && present.differences(shown).length > 0)
     })
     this.#drop("nobody was signed in when it was made", () => present.isNobody)
+    // A cookie could be the next user's by the time that the write is sent.
+    const isNameless = !this.parts.options.token && this.#holds.goesByCookie(present.author)
+    this.#drop(NAMELESS, ({ content }) => isNameless && content.authorId === undefined)
     this.#drop("the token names another user than `user` does", () => present.isTorn)
     for (const { content, saved, confirmed, shown } of this.#early.splice(0)) {
       // The token may have changed in another tab, while this one still showed the former organization.
@@ -522,8 +526,10 @@ export class PendingWrites implements Writes, Overlay {
     const savedId = this.#outbox.isCancelled(entry) && entry.author.subject !== undefined ? undefined : entry.authorId
     const byDefault = () => this.#present.viewer.subject ?? (this.#present.hasUser ? options.user!() : undefined)
     const user = savedId ?? (this.options.author ?? byDefault)()
-    // Old rows may not show that later writes have passed this one, so the API must look.
-    const madeAt = this.#writers.areLive || !this.#holds.mayBeOvertaken(entry) ? undefined : entry.madeAt
+    // Old rows may not show that later writes have passed this one, so the API must look. The device's clock may be
+    // ahead of Postgres's, so any row counts that is later than those which the client has.
+    const mustLook = !this.#writers.areLive && this.#holds.mayBeOvertaken(entry)
+    const madeAt = mustLook ? Math.min(entry.madeAt, this.#writers.latestTime + 1) : undefined
     return { token: token.text, user: user?.toString(), refusal, madeAt, isInquiry: isBarred }
   }
 

@@ -13,7 +13,7 @@ import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
 
 const UNPROVEN =
-  "a write waits, since `user` does not contain the token's `sub`, and so the token may be another user's: give createWrites an `author`"
+  "a write waits, since `user` is not the token's `sub`, and so the token may be another user's: give createWrites an `author`"
 
 export class Present {
   /** It changes with the user, once that is known. */
@@ -75,6 +75,7 @@ export class Present {
       // `run` throws the same error.
       this.#authorId = undefined
     }
+    if (formerId !== this.#authorId) this.revision++
     if (text !== this.#text || (this.hasUser && formerId !== this.#authorId)) this.#takeToken(text)
   }
 
@@ -93,6 +94,11 @@ export class Present {
   isSameWithoutSubject(author: Author): boolean | undefined {
     if (author.user || author.subject !== undefined || this.isNobody) return
     return this.organizations.isOneUser(author, this.viewer)
+  }
+
+  /** Whether the option `author` returns what it did for this write, if it returned something both times. */
+  hasAuthorId({ authorId }: Entry): boolean | undefined {
+    return authorId === undefined || this.#authorId === undefined ? undefined : authorId === this.#authorId
   }
 
   /** Whose a write is, and for which organization. */
@@ -127,7 +133,7 @@ export class Present {
     // Unless the request's `user` is taken from the token, the API compares the two.
     const id = author.subject ?? entry.authorId ?? this.author.subject ?? this.#authorId
     if (id === undefined && bearer.subject !== undefined)
-      return new Hold(UNPROVEN, false, this.#recalling ? undefined : "user")
+      return this.#recalling ? new Hold(UNPROVEN, false) : new Hold(UNPROVEN, true, "user")
     const { claims, doubt, isAsking } = this.organizations.possible(author, this.viewer)
     const listed = claims.map((path) => path.slice(1)).join(", ")
     const message = doubt
@@ -135,7 +141,10 @@ export class Present {
       : `a write waits for a token of its own organization, and this one has another ${listed}`
     const awaited = this.organizations.awaited(author, this.viewer)
     if (claims.length > 0) return new Hold(message, true, isAsking ? undefined : "organization", claims)
-    if (awaited) return new Hold(`a write waits, since the token has changed, and ${awaited}`, true)
+    if (awaited) {
+      const why = `a write waits, since the token has changed, and ${awaited.doubt}`
+      return awaited.isRefused ? new Hold(why, true, "organization", awaited.claims) : new Hold(why, true)
+    }
     if (isOutdated(bearer, author)) return new Hold("a write waits for a newer token than this tab has", true)
   }
 

@@ -134,7 +134,7 @@ export class Sender {
       if (!isOk) throw new QueryError(describe(status, body), status)
       return void this.#answeredAt.set(entry, Date.now())
     }
-    if (this.outbox.isGivenUp && this.outbox.isOvertaking(entry) && !this.#overtakers.has(writer)) {
+    if (this.outbox.mayPassSaved(entry) && !this.#overtakers.has(writer)) {
       // Whoever can read the store again must learn that its writes have been passed, and only Postgres can keep that.
       const noted = await post({ writer: OVERTAKING + writer, number: 1, after: 0, refusal: UNREAD })
       if (!noted.isOk) throw new QueryError(describe(noted.status, noted.body), noted.status)

@@ -282,8 +282,8 @@ test("a page outlasts a client that is live at an earlier position, but not for 
 type Earlier = "with writers" | "without writers"
 
 /**
- * Hydrates a page with a badge, which the server has not loaded, and a list for each of two tables. The user has `saved`
- * an older state, and the browser is offline. The list of cards hydrates once `loadChunk` is called.
+ * Hydrates a page with a badge, which the server has loaded if it `hasBadge`, and a list for each of two tables. The user has
+ * `saved` an older state, and the browser is offline. The list of cards hydrates once `loadChunk` is called.
  */
 async function visit(
   t: TestContext,
@@ -291,6 +291,7 @@ async function visit(
   saved: boolean,
   options?: Partial<ClientOptions>,
   earlier?: Earlier,
+  hasBadge = false,
 ) {
   const [id, records, drawn] = [Number(user), new MemoryRecords(), [] as string[]]
   const own = () => ({ token: token(user), store: deviceStore(records) })
@@ -314,6 +315,7 @@ async function visit(
   if (earlier) await applyWrite(source, user, sent[0]!, handlers)
   const server = open(t, 0, { token: token(user) }).client
   if (earlier === "with writers") await server.query("writers").ready
+  if (hasBadge) await server.query("titles").ready
   const cards = server.query("cards")
   await server.query("boards").ready
   await until("the server has the new title", () => cards.rows[0]?.title === (earlier ? "new!" : "new"))
@@ -381,19 +383,45 @@ for (const [at, saved] of [true, false].entries()) {
     assert.deepEqual(drawn, ["new", "new!"])
   })
 
-  test(`a part that hydrates after the rest is live keeps its rows, ${name}`, async (t) => {
-    const { client, link, drawn, goOnline, hydrateCards, shows } = await visit(t, `2${at}`, saved)
-    goOnline()
-    await shows("live 1 new")
-    // As the client does with a saved query that nobody opens.
-    ;(client as LiveClient).parts().host.open(keyOf("cards"), false, 0).end(0)
-    const comeBack = link.goOffline()
-    await hydrateCards()
-    await source.query(`UPDATE cards SET title = 'newer' WHERE id = 2${at}`)
-    comeBack()
-    await shows("live 1 newer")
-    assert.deepEqual(drawn, ["new", "newer"])
-  })
+  for (const [kind, [rest, hasBadge, boards, shown]] of (
+    [
+      ["is live keeps its rows", true, 1, ["new", "newer"]],
+      ["has changed is loading", true, 2, ["new", "loading", "newer"]],
+      ["has rows that the page lacks is loading", false, 1, ["new", "loading", "newer"]],
+    ] as const
+  ).entries()) {
+    test(`a part that hydrates after the rest ${rest}, ${name}`, async (t) => {
+      const user = `2${kind}${at}`
+      const { client, link, drawn, goOnline, hydrateCards, shows } = await visit(
+        t,
+        user,
+        saved,
+        {},
+        undefined,
+        hasBadge,
+      )
+      goOnline()
+      if (boards > 1) await source.query(`INSERT INTO boards VALUES (${user}0, '${user}')`)
+      await shows(`live ${boards} new`)
+      // As the client does with a saved query that nobody opens.
+      ;(client as LiveClient).parts().host.open(keyOf("cards"), false, 0).end(0)
+      const comeBack = link.goOffline()
+      await hydrateCards()
+      assert.deepEqual(
+        drawn,
+        shown.slice(0, 2).filter((it) => it !== "newer"),
+      )
+      // The badge has the titles too, and would get a change before the cards have loaded.
+      if (boards === 1 && hasBadge) {
+        comeBack()
+        await until("the cards have loaded", () => client.state().queries.has(keyOf("cards")))
+      }
+      await source.query(`UPDATE cards SET title = 'newer' WHERE id = ${user}`)
+      comeBack()
+      await shows(`live ${boards} newer`)
+      assert.deepEqual(drawn, shown)
+    })
+  }
 }
 
 test("a query that outlasts its patience is loading, so that the page's rows are not shown beside newer ones", async (t) => {
