@@ -112,6 +112,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Adapters](adapters.md): TanStack DB's collections change inside one listener, and the PGlite store keeps its own copy and writes as a replica does.
 - [On-demand collections](on-demand-collections.md): how TanStack DB's live queries stay exact through joins, failures and changes of user.
 - [The outbox](outbox.md): the store is the only truth about pending writes, and a write's author is fixed when it is made.
+- [A reading of the client's fixes since `4bf6f264`](client-reading-since-4bf6f264.md): what was saved opens whole and the rule hides what it should, but a second tab and a cookie got around the holds.
 - [Held writes](held-writes.md): the engine names the claims that may mean an organization, and Postgres records that a device has passed its saved writes.
 - [Optimistic writes](optimistic-writes.md): each page load numbers its own writes, and only a row that is synced with the others settles one.
 - [A refetch that is not a download](comparing-rows.md): an invertible table of hashes costs only what differs, where hashes of ranges could not meet the target.

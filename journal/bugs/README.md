@@ -10,6 +10,10 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [A nested organization claim was silently ignored](nested-organization-claim-is-silently-ignored.md): `reread/nested-organization-claim-is-silently-ignored`
 - [A failed erasure at sign-out was reported as done](failed-erasure-at-sign-out-is-reported-as-done.md): `reread/failed-erasure-at-sign-out-is-reported-as-done`
 - [A former user's saved rows were shown behind a gateway](former-users-saved-rows-are-shown-behind-a-gateway.md)
+- [A cookie gave writes and rows to the next user](cookie-gives-writes-and-rows-to-the-next-user.md)
+- [A write passed saved ones, and was then overwritten by them](write-passes-saved-ones-with-no-record.md)
+- [A held write had no way out](held-write-has-no-way-out.md)
+- [A claim that only the API reads misfiles a write](claim-that-only-the-api-reads-misfiles-a-write.md), which is open
 - [Reads of many partitions made the application's writes fail](reads-of-many-partitions-make-the-applications-writes-fail.md): `field/reads-of-many-partitions-make-the-applications-writes-fail`
 - [A subscriber of a standby stopped at the upgrade](subscriber-of-a-standby-stops-at-the-upgrade.md): `reread/subscriber-of-a-standby-stops-at-the-upgrade`
 - [A column list could deadlock, or make a table's updates fail](column-list-deadlocks-or-fails-updates.md)

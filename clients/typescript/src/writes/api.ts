@@ -45,7 +45,7 @@ export interface WritesOptions<Guesses> {
   writers?: string | ProxiedQuery | TableQuery
   /**
    * The user's id as the API knows it, if that is neither the token's `sub` nor, without one, the client's `user`. It is
-   * also needed if `user` does not contain the `sub`. Take it from where `user` comes from, and not from the token.
+   * also needed if `user` does not name the `sub`, as `ada/acme` does. Take it from where `user` comes from, and not from the token.
    */
   author?: () => string | number | null | undefined
   /**
