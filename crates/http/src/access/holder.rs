@@ -63,6 +63,11 @@ impl Holder {
         }
     }
 
+    /// It is the same on every node and in every run, so that a seed of the simulation replays.
+    pub fn user(&self) -> u64 {
+        self.user
+    }
+
     pub fn during(self, term: Option<Term>) -> Holder {
         Holder { term, ..self }
     }

@@ -184,9 +184,9 @@ impl Quotas {
         Quotas { hasher: RandomState::new(), users }
     }
 
-    /// A user's counts begin again when the limits change.
-    pub fn user(&self, name: &str, limits: Limits) -> Result<Arc<User>, Problem> {
-        let (name, now) = (self.hasher.hash_one(name), Instant::now());
+    /// `name` is [a secret hash](super::holder::Holder::user). A user's counts begin again when the limits change.
+    pub fn user(&self, name: u64, limits: Limits) -> Result<Arc<User>, Problem> {
+        let now = Instant::now();
         let Users { by_name, swept } = &mut *self.users.lock();
         if *swept + WINDOW < now {
             *swept = now;
@@ -195,7 +195,7 @@ impl Quotas {
         if by_name.len() >= MAX_USERS && !by_name.contains_key(&name) {
             return Err(Problem::Unavailable("this node has as many users as it can take"));
         }
-        let new = || Arc::new(User::new(name as u32, limits, now));
+        let new = || Arc::new(User::new((name >> 32) as u32, limits, now));
         let user = by_name.entry(name).or_insert_with(new);
         if user.limits != limits {
             *user = new();
@@ -538,7 +538,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_filter_counts_once_while_it_is_open_and_for_a_minute_afterwards() {
-        let user = Quotas::new().user("ann", Limits::default().on_node_with(0)).ok().unwrap();
+        let user = Quotas::new().user(1, Limits::default().on_node_with(0)).ok().unwrap();
         let hold = |id| user.hold_filter(ShapeId(id), || LEAST_FILTER_BYTES / 2).ok();
         let mut held = [1, 1, 1, 2].map(hold);
         sleep(2 * WINDOW).await;
@@ -551,7 +551,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reads_that_nobody_has_reported_on_count_until_they_are_settled() {
-        let user = Quotas::new().user("ann", Limits::default()).ok().unwrap();
+        let user = Quotas::new().user(1, Limits::default()).ok().unwrap();
         let mut accounts = Vec::from_iter((0..9).map(|_| Account::open(user.clone())));
         assert!(user.begin_metered_read(ShapeId(1)).await.is_err());
         accounts.pop();
@@ -561,7 +561,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_fill_that_ends_long_after_its_read_is_charged_to_the_same_user() {
         let quotas = Quotas::new();
-        let user = || quotas.user("ann", Limits::default()).ok().unwrap();
+        let user = || quotas.user(1, Limits::default()).ok().unwrap();
         let account = Account::open(user());
         assert_eq!(account.end_read(), 0.0);
         sleep(3 * WINDOW).await;

@@ -141,7 +141,7 @@ impl Access {
         let term = can_lapse.then(|| Term::of(&token.claims));
         let holder = Holder::of_token(&self.cipher, &shape, &token.user).during(term);
         let holder = holder.issued(super::newcomers::issued_at(&token.claims));
-        let mut grant = self.grant(&token.user, holder, &shape, token.expiry).await?;
+        let mut grant = self.grant(holder, &shape, token.expiry).await?;
         if grant.metered.is_some() || shape.narrowing.is_some() || !shape.relations.is_empty() {
             grant.filter = Some(grant.user.hold_filter(grant.shape, || shape.footprint())?);
         }
@@ -173,17 +173,11 @@ impl Access {
         let shape = self.shape_of_proxy(&mut Parameters::parse(&ticket.query)?)?;
         let term = Term::of_ticket(ticket.expiry, lifetime);
         let holder = Holder::behind_proxy(&self.cipher, &shape, Some(&ticket.user)).during(Some(term));
-        self.grant(&ticket.user, holder, &shape, expiry).await.map(|grant| (shape, grant))
+        self.grant(holder, &shape, expiry).await.map(|grant| (shape, grant))
     }
 
-    async fn grant(
-        &self,
-        user: &str,
-        holder: Holder,
-        shape: &Shape,
-        expiry: Instant,
-    ) -> Result<Grant, Problem> {
-        let (user, id) = (self.quotas.user(user, self.limits())?, self.quotas.shape_id(shape));
+    async fn grant(&self, holder: Holder, shape: &Shape, expiry: Instant) -> Result<Grant, Problem> {
+        let (user, id) = (self.quotas.user(holder.user(), self.limits())?, self.quotas.shape_id(shape));
         let permits = smallvec![user.begin_request(id).await?];
         let has_filter = shape.narrowing.as_ref().is_some_and(|it| it.filter.is_some());
         let metered =
