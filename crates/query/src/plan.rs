@@ -8,6 +8,7 @@ use serde::Serialize;
 use sv_expr::{Evaluator, Expr, Filter, Op, passes};
 use sv_model::{
     Arrangement, ArrangementId, Catalog, ColumnId, Key, KeySpec, Order, Position, Row, Slot, Table, TableId,
+    planted,
 };
 
 use crate::dependencies::Dependencies;
@@ -309,6 +310,7 @@ impl Select {
 
     /// Whether the whole filter is true of the row, for one subscription. It fails if that takes too much work.
     pub fn matches(&self, row: &Row, params: &Params, views: &dyn Subqueries) -> Result<bool, EvalError> {
+        _ = planted!("narrowing-tests-hidden-rows") && self.passes_narrowing(row, params, views)?;
         Ok(passes(&[&self.fixed, &self.varying], (row, &self.reads), params, views)
             .or_else(|it| self.on_failure(it))?
             && self.passes_narrowing(row, params, views)?)

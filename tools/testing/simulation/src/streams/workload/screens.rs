@@ -68,6 +68,11 @@ where = "a IN (SELECT a FROM t1 WHERE b = $1)"
 params = [{ claim = "sub" }]
 order_by = "n DESC"
 limit = 4
+[shapes.guarded]
+table = "t0"
+where = "c <> $2 AND a IN (SELECT a FROM t1 WHERE b = $1)"
+params = [{ claim = "sub" }, { claim = "org" }]
+lookup_columns = "b"
 "#;
 
 /// A client's conditions. `#` stands for an integer column, and `$1` and `$2` for its own values.
@@ -183,8 +188,9 @@ impl Screens {
                 }
             }
         }
-        for (user, [sub, _]) in users.iter().enumerate() {
+        for (user, [sub, org]) in users.iter().enumerate() {
             requests.extend(others(dice, &shapes[0], (user, *sub), domain));
+            requests.push(prying(dice, user, *org));
         }
         let (mut entries, mut seconds, has_migrations) = (Vec::new(), 0, dice.one_in(3));
         for _ in 0..30 + dice.below(40) {
@@ -220,6 +226,16 @@ fn others(dice: &mut Dice, tasks: &Shape, (user, sub): (usize, usize), domain: u
     [(Some("labelled"), labelled), (Some("latest"), latest), (None, proxied)].map(|(shape, parameters)| {
         Request { user, shape: shape.map(String::from), parameters, grows_from: None }
     })
+}
+
+/// A query whose filter fails on rows that its shape hides, and on no others.
+fn prying(dice: &mut Dice, user: usize, org: usize) -> Request {
+    let key = dice.pick(&["", "", " AND id IN (1, 2, 3, 5)", " AND b = 1"]);
+    let forms: [&[_]; 3] = [&[], &[("order_by", "n"), ("limit", "3")], &[("select", "count(*), max(id)")]];
+    let mut parameters =
+        vec![("where", format!("100 / (c - $1) <> 1000{key}")), ("params[1]", org.to_string())];
+    parameters.extend(dice.pick(&forms).iter().map(|(name, value)| (*name, value.to_string())));
+    Request { user, shape: Some("guarded".into()), parameters, grows_from: None }
 }
 
 /// Makes `$1` of `$2` where that is the only one.
