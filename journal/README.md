@@ -152,6 +152,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [The fault campaign](faults.md): its counts, and what it found.
 - [The simulation](simulation.md): a paused runtime for each process, so that a kill and a pause are real. The bugs that it found.
 - [Recorded streams](recorded-streams.md): every build must give the release's events, and what it took to make a workload independent of the engine.
+- [Recording narrowed queries and channels](recorded-screens.md): one run in step with the log fills in a table, and a second at random is judged against it.
 - [Work takes time in the simulation](virtual-time.md): an overload that outlasts its cause, with controls. Removing the bounds is not the whole cure.
 - [Planted bugs are switches](planted-bugs.md): a release has none, and CI searches for seeds instead of listing them.
 - [Tests that were eased](eased-tests.md): a second reading of each, and which were restored.
