@@ -29,7 +29,7 @@ Four programs that follow the earlier documents had no upgrade step, or a wrong 
 - **The rule** named no hidden column, constant or subquery in 15 requests, with aggregates, relations and `queryable_columns`. An order by a hidden column is refused with the file. With 38 spellings of claims and conditions, such as a `uuid` in capitals or `007`, no guessed row vanished.
 - **The rule's cost** was 5 µs for `owner = $1` and 29 µs for a filter with two subqueries, in a loop of 20,000. A whole first sync of one row took 560 to 590 µs and 930 to 1,000 µs of the engine's CPU. Both figures are from a debug build on four shared cores. It is not cached, since that would save 1 to 3%.
 - **Hidden queries** caused no error and no change of status, under `--refuse-scans` or with a key that the engine cannot parse.
-- **With these fixes,** the 49 scripts that were run from `writes`, `apps`, `reported`, `reread` and `admitted` passed, as did the checker of writes under faults, for two seeds of 60 s.
+- **With these fixes,** the 49 scripts that were run from `writes`, `apps`, `reported`, `reread` and `admitted` passed, as did the checker of writes under faults, in four runs of 60 s with three seeds.
 
 ## Limits that are no wrong answer
 
