@@ -183,6 +183,7 @@ bench-sweep:
 .PHONY: simulate planted fuzz
 simulate:
 	cargo run --locked -p sv-simulation -- --seed $(or $(SEED),0) --seeds $(or $(SEEDS),10000)
+	cargo run --locked -p sv-simulation -- --scenario users --seed $(or $(SEED),0) --seeds $(or $(SEEDS),2000)
 
 # Every stream must be the one that the release gave. `streams-diff` prints the first events that differ, and
 # `streams-record` asks the release again, which only a change to the workloads calls for.

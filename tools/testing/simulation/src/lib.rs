@@ -59,4 +59,4 @@ mod world;
 mod zones;
 
 pub use round::{Round, round};
-pub use run::{Outcome, run, run_with_times};
+pub use run::{Outcome, run, run_with_times, run_with_users};

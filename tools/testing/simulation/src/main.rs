@@ -40,6 +40,8 @@ enum Scenario {
     Faults,
     /// The same for queries that use `now()`.
     Times,
+    /// The same with users who narrow named shapes, over HTTP and on channels.
+    Users,
     /// Every stream is the one that was recorded.
     Streams,
     /// The same for narrowed queries, over HTTP and on channels.
@@ -85,6 +87,7 @@ fn main() -> ExitCode {
         Scenario::Faults => run(seed),
         Scenario::Streams => streams::check(seed),
         Scenario::Screens => streams::screens::check(seed),
+        Scenario::Users => sv_simulation::run_with_users(seed),
         Scenario::Times => sv_simulation::run_with_times(seed),
         Scenario::Burst => overload(Overload::BURST, seed),
         Scenario::SlowServe => overload(Overload::SLOW_SERVE, seed),

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::run::Outcome;
 
 /// The rare paths that a round of seeds must take, each with the metric that counts it.
-const RARE_PATHS: [(&str, &str); 42] = [
+const RARE_PATHS: [(&str, &str); 38] = [
     ("a transaction of several messages delivered twice", "simulation_transactions_compared"),
     ("a lease cut", "sharedview_evictions_total lease"),
     ("a group evicted from the store", "sharedview_store_evictions_total"),
@@ -37,10 +37,6 @@ const RARE_PATHS: [(&str, &str); 42] = [
     ("a window replaced whole by one transaction", "simulation_windows_replaced"),
     ("a change to a related row", "simulation_related_events"),
     ("an aggregate's first sync", "simulation_aggregates_checked"),
-    ("a change to a related row of a named shape", "simulation_related_events_of_users"),
-    ("an aggregate of a named shape", "simulation_aggregates_of_users"),
-    ("a query opened on its channel", "simulation_screens_checked page"),
-    ("a window grown", "simulation_screens_checked growth"),
     ("a leader evicted", "sharedview_ingest_evictions_total"),
     ("a takeover during JetStream's election", "sharedview_ingest_takeovers_from_memory_total"),
     ("a promoted standby followed", "sharedview_ingest_promotions_total"),

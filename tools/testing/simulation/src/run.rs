@@ -38,7 +38,13 @@ pub struct Outcome {
 }
 
 pub fn run(seed: u64) -> Outcome {
-    observe(seed, |world| _ = Run::new(world.clone()).play())
+    observe(seed, |world| _ = Run::new(world.clone()).play(false))
+}
+
+/// The same with users who narrow named shapes. In a quarter of the seeds queries use `now()`.
+pub fn run_with_users(seed: u64) -> Outcome {
+    let seed = if seed % 16 < 4 { FIRST_TIMED_SEED + seed } else { seed };
+    observe(seed, |world| _ = Run::new(world.clone()).play(true))
 }
 
 /// From this seed on, queries use `now()`.
@@ -132,7 +138,7 @@ impl Run {
     }
 
     /// Plays the whole seed. It returns `None` at the first violation.
-    fn play(mut self) -> Option<()> {
+    fn play(mut self, has_users: bool) -> Option<()> {
         let layouts: [&[&str]; 3] =
             [&["ist", "ist", "ist"], &["i", "i", "s", "s", "s", "t", "t"], &["is", "s", "it"]];
         for roles in *layouts.choose(&mut self.random)? {
@@ -146,6 +152,9 @@ impl Run {
             *self.world.salvage.lock() = Salvage::UntilCopied;
         }
         self.start_clients();
+        if has_users {
+            self.start_users(self.world.dice());
+        }
         self.storm()?;
         self.recover()?;
         self.calm()?;
@@ -186,9 +195,6 @@ impl Run {
             with_relations(&mut self.world.dice(), &self.queries)
                 .into_iter()
                 .for_each(|it| self.add_client(it));
-        }
-        if let Some(random) = self.world.users.clone() {
-            self.start_users(random);
         }
     }
 

@@ -62,8 +62,6 @@ pub struct World {
     pub has_unseen_restores: bool,
     /// In a third of the seeds some clients include related rows.
     pub has_relations: bool,
-    /// In two fifths of the seeds some users narrow named shapes, which these dice choose. No other draw depends on them.
-    pub users: Option<StdRng>,
     /// The file with which every node starts, if there is one, and the heartbeat of the channels that use it.
     pub named_shapes: OnceLock<(String, Duration)>,
     pub zones: Mutex<Zones>,
@@ -93,7 +91,6 @@ impl World {
             revisions_left: Mutex::new(if seed % 2 == 1 { 14 } else { 0 }),
             has_unseen_restores: seed % 4 >= 2,
             has_relations: seed % 3 == 2,
-            users: (seed % 5 < 2).then(|| StdRng::seed_from_u64(seed.rotate_left(32))),
             named_shapes: OnceLock::new(),
             zones: Mutex::new(Zones::new(seed)),
             tunings: Mutex::new((Vec::new(), StdRng::seed_from_u64(!seed))),

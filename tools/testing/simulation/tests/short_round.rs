@@ -1,6 +1,6 @@
 //! `make simulate` is the long round.
 
-use sv_simulation::{round, run, run_with_times, streams};
+use sv_simulation::{round, run, run_with_times, run_with_users, streams};
 
 #[test]
 fn no_promise_is_broken_and_every_rare_path_is_taken() {
@@ -13,6 +13,15 @@ fn no_promise_is_broken_and_every_rare_path_is_taken() {
 #[test]
 fn no_promise_is_broken_for_queries_that_use_the_time() {
     assert_eq!(round(run_with_times, 0..24, 12, 1).violations, [].into());
+}
+
+#[test]
+fn nor_for_users_who_narrow_named_shapes() {
+    let round = round(run_with_users, 0..40, 12, 1);
+    assert_eq!(round.violations, [].into());
+    for name in ["related_events_of_users", "aggregates_of_users", "screens_checked growth"] {
+        assert!(round.counts[&format!("simulation_{name}")].0 > 0, "{name}");
+    }
 }
 
 #[test]
