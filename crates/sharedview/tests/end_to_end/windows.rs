@@ -155,6 +155,7 @@ async fn a_window_keeps_its_rows_when_its_enum_gains_a_label_but_not_when_labels
     let offset = format!("{}_0", scene.commit(&swap.join("; ")).await?);
     let response = scene.ask("GET", &query, &[("handle", &handle), ("offset", &offset)]).await?;
     assert!(response.status() == 409 && header(&response, "electric-handle")? != handle);
+    assert_ne!(header(&response, "sharedview-refetch-reason")?, "bare_offset");
     Ok(())
 }
 

@@ -73,7 +73,9 @@ impl Guards {
     async fn expect_refusal(&self, what: &str, request: reqwest::RequestBuilder) -> Result<()> {
         let response = request.send().await?;
         let (status, node) = (response.status().as_u16(), response.url().origin().ascii_serialization());
-        match status {
+        // A node looks at an offset's witness last, and a user can learn any position's from another stream.
+        let reason = response.headers().get("sharedview-refetch-reason");
+        match if reason.is_some_and(|it| it == "bare_offset") { 200 } else { status } {
             ..400 => self.violations.add(Kind::Leak, format!("{node} has answered a request with {what}")),
             500 => self.violations.add(Kind::Refused, format!("{node} has given a 500 for {what}")),
             _ => {}
