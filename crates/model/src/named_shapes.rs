@@ -92,7 +92,7 @@ impl ShapesVersion {
                 && self.is_after(other)
                 && !other.settles(self);
         }
-        self.revision > other.revision && self.may_be_for_same_nodes(other)
+        self.revision > other.revision && self.may_be_for_nodes_of(other)
     }
 
     /// Whether the other may be a change of this file that has not raised its revision. In a cluster, a file gives way to
@@ -100,13 +100,13 @@ impl ShapesVersion {
     pub fn rivals(&self, other: &ShapesVersion) -> bool {
         (self.revision == other.revision && self.number > other.number)
             && !(self.is_hearsay || other.is_hearsay)
-            && self.may_be_for_same_nodes(other)
+            && self.may_be_for_nodes_of(other)
     }
 
-    fn may_be_for_same_nodes(&self, other: &ShapesVersion) -> bool {
-        (self.pool.is_none() && other.pool.is_none())
-            && self.shares_a_shape_with(other)
-            && !self.is_related_to(other)
+    /// A first file needs no pool or revision, so the change that follows it may bring both.
+    fn may_be_for_nodes_of(&self, other: &ShapesVersion) -> bool {
+        let may_follow = self.pool.is_none() || self.revision.is_some() && other.revision.is_none();
+        may_follow && other.pool.is_none() && self.shares_a_shape_with(other) && !self.is_related_to(other)
     }
 
     /// Whether this is hearsay against a version that an earlier node left for one of the other's files. With no pool,

@@ -344,6 +344,20 @@ async fn a_node_that_takes_no_clients_outlives_a_reload() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_first_file_does_not_come_back_after_one_that_brought_a_pool() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let (_file, running) = container(&cluster, LOOSE).await?;
+    serves(&running, &[1, 2]).await?;
+    let (_file, new) = container(&cluster, &format!("pool = 'app'\nrevision = 1{}", tight())).await?;
+    let (_file, late) = container(&cluster, LOOSE).await?;
+    for node in [&late, &running] {
+        refuses(node, "added, mine, retired").await?;
+    }
+    assert_eq!(first_rows(&new).await?, [1]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_changed_file_in_a_cluster_must_raise_its_revision() -> Result<()> {
     for heading in ["", "revision = 1", "pool = 'app'"] {
         let (_postgres, cluster) = cluster().await?;
