@@ -8,7 +8,7 @@ use hyper::StatusCode;
 use sv_model::{Position, Witness};
 use sv_query::Shape;
 use sv_serve::{Chunk, FirstSync, Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::access::crossing::{Crossings, check_outside};
 use crate::access::gate::Gate;
@@ -24,6 +24,8 @@ use crate::transport::problem::Problem;
 
 /// A long poll ends when its token expires. This is the time that it then has to make its answer.
 const EXPIRY_GRACE: Duration = Duration::from_secs(1);
+/// A client that makes every offset itself is refused after each first sync, and must not repeat those at full speed.
+const BARE_OFFSET_PAUSE: Duration = Duration::from_secs(1);
 
 /// All that a protocol needs of a node that has the serve role.
 pub struct Admission {
@@ -115,7 +117,7 @@ impl Admission {
         }
         let mut leap = None;
         if let Some(holder) = holder {
-            (handle, leap) = match holder.lapse(handle) {
+            (handle, leap) = match self.gate.lapse(holder, handle, &self.serve) {
                 None => (holder.prolong(handle), None),
                 Some(lapse) => {
                     Box::pin(async {
@@ -200,13 +202,14 @@ impl Admission {
 
 /// Orders a refetch unless the witness shows that the client's position is one of this history. A restore from a memory
 /// snapshot reuses positions, and nothing else tells its clients apart. Only where the node would give no witness may a
-/// client lack one, so no refetch leads to another.
+/// client lack one, so no refetch leads to another for a client that keeps its offsets.
 pub async fn confirm(
     subscription: &Subscription,
     at: Position,
     brought: Option<Witness>,
 ) -> Result<(), Refusal> {
     if brought.is_none() && subscription.witness(at).await?.is_some() {
+        sleep(BARE_OFFSET_PAUSE).await;
         return Err(Refusal::Refetch("bare_offset"));
     }
     subscription.confirm(at, brought).await

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use sv_model::{
-    Arrangement, Catalog, Clock, Column, ColumnId, NameChanges, Position, Slot, Table, TableId, TypeKind,
-    planted,
+    Arrangement, Catalog, Clock, Column, ColumnId, NameChanges, Position, Slot, Table, TableId,
+    TablePolicies, TypeKind, planted,
 };
 use sv_ports::{CatalogEvent, Rewritten};
 
@@ -65,6 +65,8 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
             let tables = Arc::make_mut(&mut catalog.policies).values_mut();
             tables.filter(|it| it.objects.iter().any(|id| objects.contains(id))).for_each(|it| it.doubt());
         }
+        CatalogEvent::SkewChanged { skew, now } => catalog.skews.set(skew, now),
+        CatalogEvent::TermsBegan(time) => _ = catalog.terms_since.get_or_insert(time),
         CatalogEvent::ReplicatedChanged(tables) => {
             // No query with `now()` may resume across the time in which one of its tables was replicated.
             if !tables.is_superset(&catalog.replicated) {
@@ -138,8 +140,21 @@ fn arrange(catalog: &mut Catalog, arrangement: Arrangement, at: Position) {
 /// Adds or replaces a table. Any other table of that name must have been dropped or renamed unnoticed, and is
 /// removed.
 fn put(catalog: &mut Catalog, table: Table) {
+    doubt_unread_policies(catalog, &table);
     catalog.tables.retain(|_, other| other.name != table.name);
     catalog.tables.insert(table.id, Arc::new(table));
+}
+
+/// A table that has just gained row-level security, or taken another's name, has policies that the leader has yet to read.
+fn doubt_unread_policies(catalog: &mut Catalog, table: &Table) {
+    let key = TablePolicies::key(&table.name);
+    if table.row_security
+        && catalog.policies.get(&key).is_none_or(|it| it.objects.first() != Some(&table.id.0))
+    {
+        let first_hash = catalog.first_policies_hash(&table.name).map(String::from);
+        let doubted = TablePolicies { objects: vec![table.id.0], first_hash, ..TablePolicies::default() };
+        Arc::make_mut(&mut catalog.policies).insert(key, doubted);
+    }
 }
 
 /// Starts a new schema version for the whole table, so that every shape that reads it refetches.

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Collation, Key, KeySpec, Lineage, NameChanges, Policies, Position, Revision, Row, ShapesVersion, Slot,
-    UnknownFields,
+    Collation, Key, KeySpec, Lineage, NameChanges, Policies, Position, Revision, Row, ShapesVersion, Skews,
+    Slot, UnknownFields,
 };
 
 /// The catalog as of one position.
@@ -35,6 +35,11 @@ pub struct Catalog {
     /// database's clock, so a query with `now()` may not read them.
     #[serde(rename = "!replicated", default, skip_serializing_if = "BTreeSet::is_empty")]
     pub replicated: BTreeSet<TableId>,
+    #[serde(default, skip_serializing_if = "Skews::is_empty")]
+    pub skews: Skews,
+    /// A time, in seconds since 1970, after which no proxy was given a handle without a term. Earlier releases gave only those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms_since: Option<u32>,
     #[serde(flatten)]
     pub unknown: UnknownFields,
 }

@@ -25,6 +25,7 @@ mod position;
 mod printing;
 mod read;
 mod row;
+mod skews;
 mod statistics;
 pub mod value;
 mod witness;
@@ -50,6 +51,7 @@ pub use position::{Epoch, Mark, Position, Xid};
 pub use printing::one_line;
 pub use read::{Cursor, Item, Page, Priority, Want};
 pub use row::{Cell, Cells, Row, Slot, WIDE_VALUE_BYTES};
+pub use skews::{LEAST_SKEW_SECONDS, Skews};
 pub use statistics::{ColumnStatistics, Revision};
 pub use witness::{CommitTime, CommitTimes, Witness};
 

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::TableName;
+use crate::{Catalog, TableName};
+
+/// The `first_hash` of a table that was synced before it had row-level security.
+const NO_HASH: &str = "none";
 
 /// It has each table with row-level security, under its [key](TablePolicies::key).
 pub type Policies = BTreeMap<String, TablePolicies>;
@@ -32,5 +35,13 @@ impl TablePolicies {
     /// The table's name as a file of shapes has it under `policies`.
     pub fn key(TableName { schema, name }: &TableName) -> String {
         format!("{schema}.{name}")
+    }
+}
+
+impl Catalog {
+    /// The table's [`TablePolicies::first_hash`], if it has one, or is synced without row-level security.
+    pub fn first_policies_hash(&self, table: &TableName) -> Option<&str> {
+        let known = self.policies.get(&TablePolicies::key(table)).and_then(|it| it.first_hash.as_deref());
+        known.or(self.table_named(table).filter(|it| !it.row_security).map(|_| NO_HASH))
     }
 }

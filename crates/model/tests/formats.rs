@@ -29,6 +29,10 @@ fn other_builds_can_read_and_extend_a_batch() {
     let zone = Some("Asia/Tokyo".into());
     zoned.transactions[0].catalog = Some(Arc::new(Catalog { zone, ..Catalog::clone(&sample::catalog()) }));
     golden::check_encoded("batch-with-a-time-zone", &golden::open_batch(&zoned.encode()), recode);
+    let (mut skewed, mut catalog) = (sample::batch(), Catalog::clone(&sample::catalog()));
+    [-4, 64].into_iter().for_each(|skew| catalog.skews.set(skew, u32::MAX));
+    skewed.transactions[0].catalog = Some(Arc::new(Catalog { terms_since: Some(u32::MAX), ..catalog }));
+    golden::check_encoded("batch-with-skews", &golden::open_batch(&skewed.encode()), recode);
     let sealed = golden::bytes("batch-sealed", &sample::batch().encode());
     assert_eq!(Batch::decode(&sealed), Ok(sample::batch()));
 }

@@ -44,6 +44,13 @@ pub enum CatalogEvent {
     PoliciesChanged(Arc<sv_model::Policies>),
     /// The transaction has changed these functions, or the policies of these tables. They are given by their oids.
     PoliciesTouched(Vec<u32>),
+    /// [Sets](sv_model::Skews::set) the skew of the source's clock.
+    SkewChanged {
+        skew: i64,
+        now: u32,
+    },
+    /// Sets [`sv_model::Catalog::terms_since`], unless it is set.
+    TermsBegan(u32),
     /// Sets [`sv_model::Catalog::replicated`].
     ReplicatedChanged(BTreeSet<TableId>),
 }

@@ -16,5 +16,6 @@ SELECT json_build_object(
   'is_marked', (SELECT pg_try_advisory_lock_shared(oid::int, $2) FROM pg_database WHERE datname = current_database()),
   'head', @name@.head(),
   'read_at', now(),
+  'seconds', extract(epoch FROM now())::float8,
   'has_unflushed_wal', pg_current_wal_insert_lsn() > pg_current_wal_flush_lsn(),
   'fingerprints', ARRAY(SELECT @name@.fingerprint(root) FROM unnest($3::oid[]) root))

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use sv_model::{Catalog, Position, Table, TableId};
-use sv_ports::Priority;
+use sv_ports::{CatalogEvent, Priority};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::catalog_check::Detection;
@@ -23,7 +23,7 @@ use crate::leftovers::Sweeper;
 use crate::money::{self, MoneyLocale};
 use crate::promotion::{self, REPLICATION, Replication};
 use crate::restart_points::RestartPoints;
-use crate::session::SessionState;
+use crate::session::{SessionState, seconds_since_1970};
 use crate::symptoms::Walsender;
 use crate::visibility::Snapshot;
 use crate::zone;
@@ -54,6 +54,8 @@ struct Survey {
     /// The end of the flushed WAL.
     head: Position,
     read_at: String,
+    /// The same time, in seconds since 1970.
+    seconds: f64,
     has_unflushed_wal: bool,
     fingerprints: Vec<String>,
 }
@@ -248,8 +250,10 @@ impl Monitor<'_> {
                 .replace("@money@", money::LOCALE),
         );
         let oids = array(tables.iter().map(|table| table.id.0.to_string()));
+        let asked = seconds_since_1970();
         let survey: Survey =
             self.connection.json(&sql, &[&acquired.slot, &acquired.walsender, &oids]).await?;
+        let answered = seconds_since_1970();
 
         report_slot(Some(&survey));
         log_repairs(&survey.repairs);
@@ -262,6 +266,13 @@ impl Monitor<'_> {
         }
         if survey.may_crash_postgres {
             repair_publication(&mut self.connection, target).await?;
+        }
+        // A slow answer does not count as a skew.
+        let skew = (survey.seconds - asked.max(survey.seconds).min(answered)).round() as i64;
+        let news = self.session.catalog.borrow().as_ref().and_then(|catalog| catalog.skews.news(skew));
+        if let Some(skew) = news {
+            let change = CatalogEvent::SkewChanged { skew, now: answered.ceil() as u32 };
+            self.session.announce(&mut self.connection, change).await?;
         }
         self.session.pending_commits.lock().remove_visible(&survey.snapshot);
         let unsent_bytes = survey.head.0.saturating_sub(self.session.decoded.borrow().0);

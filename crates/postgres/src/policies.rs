@@ -92,12 +92,13 @@ async fn read(connection: &mut Connection, session: &SessionState, catalog: &Cat
             };
         }
         now.first_hash = first_hashes.remove(&key);
-        let earliest = [&known.hash, &now.hash].into_iter().find(|it| !it.is_empty());
+        let first = catalog.first_policies_hash(&table.name).unwrap_or_default();
+        let earliest = [first, &known.hash, &now.hash].into_iter().find(|it| !it.is_empty());
         if let Some(hash) = earliest.filter(|_| now.first_hash.is_none())
             && catalog.table_named(&table.name).is_some()
         {
             connection.execute(&session.target.sql(KEEP_FIRST_HASH), &[&key, hash]).await?;
-            now.first_hash = Some(hash.clone());
+            now.first_hash = Some(hash.into());
         }
         all.insert(key, now);
     }

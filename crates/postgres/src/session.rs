@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -359,6 +359,10 @@ fn in_ascii(json: &serde_json::Value) -> String {
     json.to_string().encode_utf16().map(write).collect()
 }
 
+pub fn seconds_since_1970() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}
+
 #[async_trait]
 impl SourceSession for Session {
     fn follow(&self, catalog: Arc<Catalog>) {
@@ -414,7 +418,13 @@ impl SourceSession for Session {
     async fn announce_rules(&self) -> Result<(), IngestError> {
         let check =
             async { self.0.check_rules(&mut *answered(self.0.pool.lease(Priority::Move)).await?).await };
-        Ok(self.0.during(check).await.map(drop)?)
+        self.0.during(check).await?;
+        // With no table there is no stream, and so no handle.
+        let lacks_time = |it: &Arc<Catalog>| it.terms_since.is_none() && !it.tables.is_empty();
+        if self.0.catalog.borrow().as_ref().is_some_and(lacks_time) {
+            self.emit(Some(CatalogEvent::TermsBegan(seconds_since_1970() as u32))).await?;
+        }
+        Ok(())
     }
 
     fn database(&self) -> &str {

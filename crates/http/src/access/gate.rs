@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use hyper::{StatusCode, Uri};
 use sv_query::Shape;
-use sv_serve::Handle;
+use sv_serve::{Handle, Seal, Serve};
 
 use super::holder::Holder;
 use super::parameters::Parameters;
 use super::rules::{Access, Grant};
-use super::term::Consent;
+use super::term::{Consent, Lapse};
 use super::tickets::Ticket;
 use crate::config::Config;
 use crate::transport::callers::Caller;
@@ -30,6 +30,10 @@ pub struct Authorized<'a> {
     pub grant: Option<Grant>,
     /// It is `None` if anybody may have the shape.
     pub holder: Option<Holder>,
+}
+
+fn names_a_user(seal: Seal) -> bool {
+    seal.user != 0
 }
 
 impl Gate {
@@ -98,7 +102,16 @@ impl Gate {
     /// The holder as it is now, for the stream of this handle. One with no grant has the secret, and so a proxy's consent.
     pub fn vouching(&self, holder: Holder, grant: Option<&Grant>, handle: Option<Handle>) -> Holder {
         let holder = if grant.is_none() { holder.during(Some(self.consent().term(handle))) } else { holder };
-        holder.recalling(&self.access.terms, handle)
+        // Two users' unnamed streams can have one handle, and one's requests must not vouch for the other.
+        holder.recalling(&self.access.terms, handle.filter(|it| it.seal.is_some_and(names_a_user)))
+    }
+
+    /// [`Holder::lapse`]. A proxy's handle from a release that gave no terms has one that began at the upgrade.
+    pub fn lapse(&self, holder: &Holder, mut handle: Handle, serve: &Serve) -> Option<Lapse> {
+        if let Some(seal) = handle.seal.as_mut().filter(|seal| seal.until == 0 && !names_a_user(**seal)) {
+            seal.until = self.consent().end_after(serve.catalog().terms_since?);
+        }
+        holder.lapse(handle)
     }
 
     pub fn issue_ticket(&self, user: &str, uri: &Uri) -> Result<String, Problem> {

@@ -10,14 +10,13 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use serde_json::Value;
+use sv_model::LEAST_SKEW_SECONDS;
 use sv_serve::{Handle, Refusal, Serve};
 
 /// It covers the renewal of a token that has just expired, and small differences between clocks.
 const GRACE_SECONDS: u32 = 5;
 /// How long a proxy's consent lasts if there is no `--ticket-lifetime`.
 const CONSENT: Duration = Duration::from_secs(300);
-/// A smaller difference between two clocks may be the time that it took to compare them. The grace covers it.
-const LEAST_SKEW_SECONDS: u32 = 2;
 const MOST_STREAMS: usize = 1 << 17;
 
 /// A secret hash of a stream's user, query and start.
@@ -72,6 +71,11 @@ impl Consent {
         self.0 - self.0 / 10
     }
 
+    /// When the term of a request that was made at that time ends.
+    pub fn end_after(self, time: u32) -> u32 {
+        time.saturating_add(self.0.as_secs().try_into().unwrap_or(u32::MAX))
+    }
+
     /// The term of a request that is made now.
     pub fn term(self, handle: Option<Handle>) -> Term {
         let now = SystemTime::now();
@@ -98,7 +102,10 @@ impl Lapse {
         let age = Duration::from_secs(asked.saturating_sub(self.from).into());
         let Some(range) = serve.source_clock_range(age).await? else { return Ok(self) };
         let [earliest, latest] = range.map(|micros| (micros / 1_000_000).clamp(0, u32::MAX.into()) as u32);
-        Ok(self.widened(seconds_since_1970().saturating_sub(earliest), latest.saturating_sub(asked)))
+        // Only the catalog has what earlier leaders saw.
+        let [behind, ahead] = serve.catalog().skews.since(self.from);
+        let behind = behind.max(seconds_since_1970().saturating_sub(earliest));
+        Ok(self.widened(behind, ahead.max(latest.saturating_sub(asked))))
     }
 
     /// The skews are rounded up, since a [crossing](super::crossing) keeps its progress only while the lapse begins at one time.

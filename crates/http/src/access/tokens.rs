@@ -1,6 +1,7 @@
 //! Verifies JSON Web Tokens: keeps the issuer's keys, and checks the claims of a token that one of them has signed.
 
 use std::collections::HashMap;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -64,7 +65,7 @@ pub struct Keys {
 #[derive(Default)]
 struct Verified {
     keys: Arc<[VerifyingKey]>,
-    claims: HashMap<blake3::Hash, Arc<Value>>,
+    claims: HashMap<blake3::Hash, Arc<Claims>>,
     token_bytes: usize,
 }
 
@@ -107,7 +108,7 @@ impl Keys {
     }
 
     /// A token is verified again whenever the JWKS has been read, since its key may have been withdrawn.
-    fn known_claims(&self, token: &blake3::Hash) -> Option<Arc<Value>> {
+    fn known_claims(&self, token: &blake3::Hash) -> Option<Arc<Claims>> {
         let verified = self.verified.read();
         verified
             .claims
@@ -116,8 +117,9 @@ impl Keys {
             .cloned()
     }
 
-    fn remember(&self, KeySet { keys, .. }: &KeySet, token: &str, claims: Value) -> Arc<Value> {
-        let (claims, hash) = (Arc::new(claims), blake3::hash(token.as_bytes()));
+    fn remember(&self, KeySet { keys, .. }: &KeySet, token: &str, all: Value) -> Arc<Claims> {
+        let (claims, hash) =
+            (Arc::new(Claims { all, first_seen: now() as u32 }), blake3::hash(token.as_bytes()));
         let mut verified = self.verified.write();
         if !Arc::ptr_eq(&verified.keys, keys) || verified.token_bytes > VERIFIED_TOKEN_BYTES {
             *verified = Verified { keys: keys.clone(), ..Verified::default() };
@@ -177,10 +179,24 @@ pub struct Tokens {
     pub audience: Option<String>,
 }
 
+pub struct Claims {
+    all: Value,
+    /// When this node first saw their token, in seconds since 1970.
+    pub first_seen: u32,
+}
+
+impl Deref for Claims {
+    type Target = Value;
+
+    fn deref(&self) -> &Value {
+        &self.all
+    }
+}
+
 pub struct Token {
     pub user: String,
     pub expiry: Instant,
-    pub claims: Arc<Value>,
+    pub claims: Arc<Claims>,
 }
 
 fn refused(reason: &str) -> Problem {
@@ -256,7 +272,7 @@ fn now() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
-fn read_claims(claims: Arc<Value>) -> Result<Token, Problem> {
+fn read_claims(claims: Arc<Claims>) -> Result<Token, Problem> {
     let left = claims["exp"].as_f64().map(|expiry| expiry - now()).filter(|left| *left > 0.0);
     let left = left.ok_or_else(|| refused("has expired"))?.min(MAX_LIFETIME.as_secs_f64());
     let user = match &claims["sub"] {

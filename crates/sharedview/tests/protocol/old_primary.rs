@@ -1,8 +1,11 @@
 //! A new member's stream does not begin on a primary that has been replaced, even if that shows no sign of it.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
-use serde_json::json;
+use serde_json::{Value, json};
 use sv_testbed::{Cluster, ClusterOptions, Engine, Postgres, Proxy, eventually, free_port};
 
 use crate::client::{Client, PATIENCE};
@@ -10,13 +13,18 @@ use crate::mistakes::KEY;
 use crate::shape_changes::{LOOSE, file_of};
 use crate::{TASKS, ids};
 
-/// The first rows of a user whose token has this age, in seconds.
+static TOKENS: AtomicU32 = AtomicU32::new(0);
+
+/// The first rows of a user whose token is new to the node, and has this age, in seconds.
 async fn rows(engine: &Engine, age: Option<u64>) -> Result<Vec<u32>> {
     let now = get_current_timestamp();
-    let mut claims = json!({ "sub": "1", "exp": now + 3600 });
+    let mut claims = json!({ "sub": "1", "exp": now + 3600, "jti": TOKENS.fetch_add(1, Ordering::Relaxed) });
     age.inspect(|age| claims["iat"] = json!(now - age));
-    let token =
-        jsonwebtoken::encode(&Header::default(), &claims, &EncodingKey::from_secret(KEY.as_bytes())?)?;
+    rows_with(engine, &claims).await
+}
+
+async fn rows_with(engine: &Engine, claims: &Value) -> Result<Vec<u32>> {
+    let token = jsonwebtoken::encode(&Header::default(), claims, &EncodingKey::from_secret(KEY.as_bytes())?)?;
     let client = Client::new(engine.port()).with("authorization", format!("Bearer {token}"));
     let page = client.get("/v1/shapes/kept?offset=-1").await;
     ensure!(page.status == 200, "{}", page.text());
@@ -47,11 +55,15 @@ async fn a_new_member_is_not_sent_a_row_that_the_new_primary_has_deleted() -> Re
 #[tokio::test]
 async fn tokens_from_before_the_last_check_cost_postgres_no_connections() -> Result<()> {
     let (postgres, _file, engine) = crate::shape_instructions::single(LOOSE).await?;
-    eventually("rows", PATIENCE, || rows(&engine, Some(0))).await?;
+    let undated = json!({ "sub": "1", "exp": u32::MAX });
+    eventually("rows", PATIENCE, || rows_with(&engine, &undated)).await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    rows(&engine, Some(0)).await?;
     let (client, count) = (postgres.connect().await?, "SELECT sum(sessions)::int8 FROM pg_stat_database");
     let before: i64 = client.query_one(count, &[]).await?.get(0);
     for _ in 0..60 {
         rows(&engine, Some(600)).await?;
+        rows_with(&engine, &undated).await?;
     }
     let opened = client.query_one(count, &[]).await?.get::<_, i64>(0) - before;
     assert!(opened < 30, "{opened} connections");

@@ -202,7 +202,9 @@ async fn a_resume_without_a_witness_refetches_once() {
     (saved.offset, saved.events_offset) = (bare(&saved.offset), bare(&saved.events_offset));
     saved.page_offset = saved.page_offset.replace(&format!("{}.", witness_in(&saved.page_offset)), "");
     saved.checkpoint["check"] = Value::Null;
+    let began = std::time::Instant::now();
     assert_eq!(saved.outcomes(&world).await, ["bare_offset"; 6]);
+    assert!(began.elapsed().as_secs() >= 6, "a client that drops every witness would refetch at full speed");
 
     saved.handle = saved.get(&world, &saved.offset, "").await.header("electric-handle").to_owned();
     let mut page = saved.get(&world, "-1", "").await;

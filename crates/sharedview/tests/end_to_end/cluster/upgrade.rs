@@ -4,6 +4,7 @@
 //! If a change makes these tests fail, it has broken a rule of `CONTRIBUTING.md`.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use jsonwebtoken::{EncodingKey, Header};
@@ -12,7 +13,7 @@ use sv_checker::{Capture, Client, Query, Refetches, Transport, now};
 use sv_testbed::{Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earlier_engine, engine_binary};
 
 use super::{MORE_TEAMS, Stage, small, total};
-use crate::scene::{Processes, Scene, TEAMS, TOUCH, catch_up, visible_to};
+use crate::scene::{Processes, Scene, TEAMS, TOUCH, catch_up, header, visible_to};
 
 const FILLS: &str = r#"sharedview_store_filled_groups_total{from="source"}"#;
 /// A move and some changes, which every query below notices.
@@ -182,6 +183,32 @@ async fn signed_handles_stay_good_and_unsigned_ones_open_nothing_private(release
     Ok(())
 }
 
+/// Earlier releases gave a proxy's handle no term, so its user could have kept it to return with.
+async fn a_proxys_handle_vouches_for_one_term_from_the_upgrade(release: &Path) -> Result<()> {
+    const SECRET: &str = "the-secret-of-the-engine";
+    let postgres = database().await?;
+    let options = EngineOptions { binary: Some(release.into()), ..EngineOptions::default() };
+    let options = options.flag("--secret", SECRET).flag("--ticket-lifetime", "5s");
+    let mut engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
+    let (client, shape) = (
+        reqwest::Client::builder().no_proxy().build()?,
+        format!("{}/v1/shape?table=tasks&where=id=10&secret={SECRET}", engine.url()),
+    );
+    let first = client.get(format!("{shape}&offset=-1")).send().await?;
+    let (handle, offset) = (header(&first, "electric-handle")?, header(&first, "electric-offset")?);
+    stop(&mut engine).await?;
+    engine.restart().await?;
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    for title in ["came", "went"] {
+        postgres.execute(&format!("UPDATE tasks SET title = '{title}' WHERE id = 10")).await?;
+    }
+    // A later restart begins no new term.
+    engine.restart().await?;
+    let returned = client.get(format!("{shape}&handle={handle}&offset={offset}")).send().await?;
+    assert_eq!(header(&returned, "sharedview-refetch-reason")?, "access_lapsed");
+    Ok(())
+}
+
 /// Makes a module that runs each test from one release's commit. `$SV_EARLIER` names another commit.
 macro_rules! upgrades {
     ($module:ident, $commit:literal) => {
@@ -189,7 +216,8 @@ macro_rules! upgrades {
             a_cluster_keeps_its_clients_and_its_rows,
             so_does_a_cluster_whose_role_owns_nothing,
             so_does_a_single_process,
-            signed_handles_stay_good_and_unsigned_ones_open_nothing_private
+            signed_handles_stay_good_and_unsigned_ones_open_nothing_private,
+            a_proxys_handle_vouches_for_one_term_from_the_upgrade
         );
     };
     ($module:ident, $commit:literal: $($test:ident),*) => {

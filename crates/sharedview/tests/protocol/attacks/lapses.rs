@@ -78,7 +78,7 @@ async fn a_stream_resumes_after_a_lapse_unless_something_existed_only_then() {
         }
         let forged =
             format!("/v1/shapes/docs?handle={}&offset={meanwhile}_0", pages[0].header("electric-handle"));
-        assert_eq!(returned.get(&forged).await.status, 409);
+        assert_eq!(returned.get(&forged).await.header("sharedview-refetch-reason"), "access_lapsed");
         let resumed = returned.get(&format!("{}&{}", cases[6].0, pages[6].place())).await;
         for handle in [&pages[6], &resumed].map(|page| page.header("electric-handle")) {
             let place = format!("handle={handle}&offset={}", pages[6].header("electric-offset"));
@@ -221,7 +221,7 @@ async fn a_first_sync_whose_page_outlasts_its_token_is_sent_the_net_change() {
         assert!(rows == expected && by_channel == expected, "{path}");
         for offset in [last.header("electric-offset"), &format!("{meanwhile}_0")] {
             let back = format!("{path}&handle={}&offset={offset}", leap.header("electric-handle"));
-            assert_eq!(returned.get(&back).await.status, 409);
+            assert_eq!(returned.get(&back).await.header("sharedview-refetch-reason"), "too_old");
         }
     }
 }
@@ -513,6 +513,27 @@ async fn so_does_the_request_of_a_proxy_that_asks_for_no_tickets() {
 
     assert_eq!(world.shape(&format!("{quiet}&{}", first_quiet.place())).await.status, 200);
     assert!(world.shape(&format!("{public}&{}", first_public.place())).await.text().contains("complaint"));
+}
+
+/// With no user named, two streams of one query that begin at one position have the same handle.
+#[tokio::test]
+async fn one_client_of_a_proxy_does_not_vouch_for_another() {
+    let (world, _file, query) = proxied_world().await;
+    let first = world.shape(&format!("{query}&offset=-1")).await;
+    let mut place = first.place();
+    let stay = async {
+        loop {
+            sleep(Duration::from_millis(500)).await;
+            place = world.shape(&format!("{query}&{place}")).await.place();
+        }
+    };
+    tokio::select! {
+        _ = complain_after_expiry(&world, get_current_timestamp()) => {}
+        never = stay => never,
+    }
+    let refused = world.shape(&format!("{query}&{}", first.place())).await;
+    assert!(!refused.text().contains("complaint"), "the lapse is revealed");
+    assert_eq!(refused.header("sharedview-refetch-reason"), "access_lapsed");
 }
 
 #[tokio::test]

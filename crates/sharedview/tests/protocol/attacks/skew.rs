@@ -34,11 +34,25 @@ const SHIM: &str = r#"
         return 0;
     }"#;
 
+#[derive(PartialEq)]
+enum Leader {
+    Runs,
+    /// It stops after the complaint has gone, and starts once the clock has been set.
+    Restarts,
+    /// It runs only while the clock is right.
+    MissesIt,
+}
+
 /// A complaint comes and goes while a user has no token. The clock has the second skew when they return.
-async fn return_after_a_lapse([during, after]: [i32; 2]) {
+async fn return_after_a_lapse([during, after]: [i32; 2], leader: Leader) {
     let scratch = Scratch::new("skew").unwrap();
     let (shim, skew) = (scratch.join("shim.so"), scratch.join("seconds"));
-    std::fs::write(&skew, format!("{during:8}")).unwrap();
+    let set_skew = |seconds: i32| {
+        let mut file =
+            std::fs::OpenOptions::new().write(true).create(true).truncate(false).open(&skew).unwrap();
+        file.write_all(format!("{seconds:8}").as_bytes()).unwrap();
+    };
+    set_skew(if leader == Leader::MissesIt { 0 } else { during });
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-xc", "-", &format!("-DSKEW={skew:?}"), "-o"]).arg(&shim);
     let mut compiler = compiler.stdin(Stdio::piped()).spawn().unwrap();
@@ -49,36 +63,60 @@ async fn return_after_a_lapse([during, after]: [i32; 2]) {
     let shapes = scratch.join("shapes.toml");
     std::fs::write(&shapes, SHAPES).unwrap();
     let flags = ["--secret", SECRET, "--jwt-secret", KEY, "--shapes", shapes.to_str().unwrap()];
-    let world = World::on_server(postgres, DOCS, &flags).await;
+    let mut world = World::on_server(postgres, DOCS, &flags).await;
 
-    let member = |lifetime| {
+    let member = |world: &World, lifetime| {
         let now = get_current_timestamp();
-        bearer(&world, &signed(KEY.as_bytes(), json!({ "org": "acme", "iat": now, "exp": now + lifetime })))
+        bearer(world, &signed(KEY.as_bytes(), json!({ "org": "acme", "iat": now, "exp": now + lifetime })))
     };
-    member(3600).get("/v1/shapes/docs?offset=-1").await;
-    let place = member(LIFETIME).get("/v1/shapes/docs?offset=-1").await.place();
+    member(&world, 3600).get("/v1/shapes/docs?offset=-1").await;
+    let place = member(&world, LIFETIME).get("/v1/shapes/docs?offset=-1").await.place();
     sleep(Duration::from_secs(LIFETIME + 7)).await;
+    if leader == Leader::MissesIt {
+        world.engine.stop().await.unwrap();
+        set_skew(during);
+    }
     world.sql("INSERT INTO docs VALUES (2, 'complaint')").await;
     world.sql("DELETE FROM docs WHERE id = 2; UPDATE docs SET body = 'welcome back'").await;
     sleep(Duration::from_secs(2)).await;
-    let mut file = std::fs::OpenOptions::new().write(true).open(&skew).unwrap();
-    file.write_all(format!("{after:8}").as_bytes()).unwrap();
+    if leader == Leader::Restarts {
+        world.engine.stop().await.unwrap();
+    }
+    set_skew(after);
+    if leader != Leader::Runs {
+        world.engine.restart().await.unwrap();
+    }
 
-    let refused = member(3600).get(&format!("/v1/shapes/docs?{place}")).await;
+    let refused = member(&world, 3600).get(&format!("/v1/shapes/docs?{place}")).await;
+    assert!(!refused.text().contains("complaint"), "the lapse is revealed");
     assert_eq!(refused.header("sharedview-refetch-reason"), "access_lapsed", "{refused:?}");
 }
 
 #[tokio::test]
 async fn a_clock_that_is_ahead_reveals_no_lapse() {
-    return_after_a_lapse([30, 30]).await;
+    return_after_a_lapse([30, 30], Leader::Runs).await;
 }
 
 #[tokio::test]
 async fn nor_does_one_that_is_behind() {
-    return_after_a_lapse([-30, -30]).await;
+    return_after_a_lapse([-30, -30], Leader::Runs).await;
 }
 
 #[tokio::test]
 async fn nor_does_one_that_has_been_corrected_since() {
-    return_after_a_lapse([30, 0]).await;
+    return_after_a_lapse([30, 0], Leader::Runs).await;
+}
+
+#[tokio::test]
+async fn nor_one_that_only_an_earlier_leader_saw() {
+    tokio::join!(
+        return_after_a_lapse([30, 0], Leader::Restarts),
+        return_after_a_lapse([-30, 0], Leader::Restarts)
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lapse is revealed")]
+async fn known_issue_a_clock_that_is_wrong_only_while_nobody_leads_reveals_a_lapse() {
+    return_after_a_lapse([30, 0], Leader::MissesIt).await;
 }

@@ -21,6 +21,7 @@ const SCHEMA: &str = "CREATE ROLE authenticated;
     CREATE POLICY reading ON mine FOR SELECT USING (is_open(id) AND team IN (SELECT id FROM teams));
     CREATE POLICY reading ON kept USING (true)";
 const TIGHTENING: &str = "ALTER POLICY reading ON mine USING (id = 1)";
+const SECURING: &str = "ALTER TABLE teams ENABLE ROW LEVEL SECURITY";
 
 fn redefine(lowest: u32) -> String {
     format!(
@@ -61,7 +62,7 @@ async fn each_kind_of_change_ends_the_shapes_streams_until_it_is_undone_or_impor
     for (tightening, undoing) in [
         ("CREATE POLICY narrow ON mine AS RESTRICTIVE USING (id = 1)", "DROP POLICY narrow ON mine"),
         ("ALTER POLICY reading ON mine TO postgres", "ALTER POLICY reading ON mine TO PUBLIC"),
-        ("ALTER TABLE teams ENABLE ROW LEVEL SECURITY", "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"),
+        (SECURING, "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"),
         (&redefine(1), &redefine(0)),
     ] {
         let first = user(&engine).get("/v1/shapes/mine?offset=-1").await;
@@ -108,6 +109,58 @@ async fn an_open_stream_gets_nothing_that_commits_with_the_change_or_after_it() 
         assert_eq!(events.rest().await, [0; 0], "{tightening}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn no_first_sync_follows_a_tables_new_row_level_security_or_its_taking_anothers_name() -> Result<()> {
+    let swap = "CREATE TABLE next (LIKE mine INCLUDING ALL); INSERT INTO next VALUES (3, 1);
+        ALTER TABLE next ENABLE ROW LEVEL SECURITY; ALTER TABLE mine RENAME TO former; ALTER TABLE next RENAME TO mine";
+    for migration in [SECURING, swap] {
+        let postgres = database().await?;
+        let (_file, engine) = serve(&postgres, &import(&postgres)).await?;
+        postgres.execute(migration).await?;
+        eventually("the refusal", PATIENCE, async || {
+            let page = user(&engine).get("/v1/shapes/mine?offset=-1").await;
+            assert_ne!(page.status, 200, "the former policy is served after {migration}");
+            ensure!(page.text().contains("run import-rls again"));
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_shape_with_no_hashes_is_refused_once_a_synced_table_gains_row_level_security() -> Result<()> {
+    let postgres = database().await?;
+    let shapes =
+        Vec::from_iter(import(&postgres).lines().filter(|it| !it.starts_with("policies = "))).join("\n");
+    let (_file, mut engine) = serve(&postgres, &shapes).await?;
+    postgres.execute(SECURING).await?;
+    let (client, kept) = (postgres.connect().await?, "SELECT FROM sharedview.facts WHERE message ~ 'teams'");
+    eventually("the first hash", PATIENCE, async || Ok(client.query_one(kept, &[]).await?)).await?;
+    engine.restart().await?;
+    comes_to_refuse(&engine, "mine").await
+}
+
+#[tokio::test]
+#[should_panic(expected = "rows that the policy hides")]
+async fn known_issue_without_event_triggers_a_stream_outlasts_its_policy() {
+    let missed = async {
+        let postgres = database().await?;
+        let url = postgres.create_role("owner").await?;
+        let owning =
+            ["DATABASE postgres", "TABLE mine", "TABLE teams"].map(|it| format!("ALTER {it} OWNER TO owner"));
+        postgres.execute(&format!("ALTER ROLE owner REPLICATION; {}", owning.join(";"))).await?;
+        let (_file, flags) = file_of(&import(&postgres))?;
+        let engine = Engine::start_with(flags.flag("--database-url", url)).await?;
+        first_rows(&engine).await?;
+        let first = user(&engine).get("/v1/shapes/mine?offset=-1").await;
+        let mut events = user(&engine).events("/v1/shapes/mine?", &first).await;
+        postgres.execute(&format!("{TIGHTENING}; UPDATE mine SET team = 3 - team")).await?;
+        anyhow::Ok(events.rest().await)
+    };
+    assert_eq!(missed.await.unwrap(), [0; 0], "the stream has rows that the policy hides");
 }
 
 #[tokio::test]
