@@ -21,3 +21,9 @@ An `up-to-date` is about 37 bytes longer. A stream that is catching up reads old
 ## Tests
 
 [`witnesses.rs`](../../crates/sharedview/tests/protocol/witnesses.rs) has them. Its test that a place without a witness is served now expects one refetch. The simulation's clients all keep their witnesses, where half of the seeds had clients that dropped them. The tests of an upgrade from `e2cbe868`, whose event streams had no padding, now excuse this refetch, and no other that names a reason. From `4bf6f264` they excuse none. The ingester still cannot see this restore by itself, and its expected failure became a test that says so.
+
+## Second reading
+
+A client that adds `_0` to the position after every `up-to-date`, as `4bf6f264` allowed, does not refetch once at each reconnect. It is refused straight after each first sync, and made 417 of those in 21 s. A node now waits a second before this 409. Such a client still gets right rows, but never goes live, and the changelog says so. Carrying the witness in the handle would let it, but every client's handle would then change with each response.
+
+Four tests forged a bare offset and expected only a 409, so they passed whether or not their own guard worked. They now look at the reason.

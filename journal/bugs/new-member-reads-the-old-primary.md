@@ -49,3 +49,7 @@ The count of standbys stays, because it also covers old tokens, such as that of 
 What remains is a new primary that the leader cannot reach or resolve, and an issuer that backdates `iat`.
 
 The tests are in [`old_primary.rs`](../../crates/sharedview/tests/protocol/old_primary.rs), and the expected failure in `handovers.rs` is now an ordinary test.
+
+## Second reading
+
+First syncs in a row through a proxy took a median of 51 ms, and those with an old token 2 ms, on a development build and four busy cores. A URL with one host costs the same, since its name can move. While Postgres accepted no connection they took 1 s. A token with no `iat` paid at every first sync. It now counts as issued when the node first saw it.

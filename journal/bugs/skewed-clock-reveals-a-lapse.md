@@ -13,6 +13,12 @@ A model's review of the core at `a105ae6d` suspected it, and the last check of t
 | Measure only when a lapse is met | Not built. It misses a clock that was corrected before the user returned, which is the usual end of a skew. |
 | End the lapse at a position, with no clock | Not built. Its beginning has no such position, since no request is made when a token expires. |
 
-**What is left.** The settings are in the ingest process's memory. A skew that was corrected before that process first led is unknown to it. Closing that needs the settings in the log.
+The settings are in the ingest process's memory, so a skew that was corrected before a restart or a failover was forgotten. The monitor now also compares the two clocks each second, and [the catalog](../../crates/model/src/skews.rs) keeps each skew with the time at which it ended. Clocks that agree write nothing.
 
-[`skew.rs`](../../crates/sharedview/tests/protocol/attacks/skew.rs) tests a clock that is ahead, one that is behind, and one that has been corrected.
+[`skew.rs`](../../crates/sharedview/tests/protocol/attacks/skew.rs) tests a clock that is ahead, one that is behind, one that has been corrected, and one that only an earlier leader saw. What is left is an expected failure there.
+
+## Why the rest stays
+
+A clock can go wrong and be put right while no leader runs. Take two histories with one outage, in which a row comes and goes with the same commit times. In one the clock was right, and the user's token was valid then. In the other the clock was wrong, and the token had expired. The log and every reading of the clock are the same in both.
+
+So a node either sends the row in both, or makes the client refetch in both. The second would close the leak, and is not built: every client with a lapse would refetch if its token ended or began during an outage. Commit times that lie outside the outage could betray a large skew, and the engine does not use them.

@@ -45,3 +45,17 @@ Without event triggers, and for `ENABLE` or `FORCE ROW LEVEL SECURITY` on a tabl
 ## Tests
 
 [`changed_policies.rs`](../../crates/sharedview/tests/protocol/shape_tools/changed_policies.rs).
+
+## Second reading
+
+Three cases still leaked, and are fixed:
+
+- A table of a subquery gained row-level security, and first syncs were served for up to a second more.
+- A new table took a synced one's name, and was served by that one's policies for up to a second.
+- For a file with no hashes, the first case was never noticed, since the table's first hash was taken only afterwards.
+
+A table's definition already says whether it has row-level security. So when a table joins or is altered, and the catalog has no policies for that very table, they are in doubt from that commit. A table that was synced without row-level security has the first hash `none`. We first had the trigger name such tables in an event, and dropped that: a name that is not UTF-8 would have made the event unreadable.
+
+## Why the rest stays
+
+Without event triggers, nothing in the log says that a commit changed a policy. The leader learns it by reading the catalog afterwards. It could close the leak by holding up the stream until it has looked, or by doubting every imported shape at each write to the catalog. Neither is built, so this is no proof that a fix is impossible. `FORCE ROW LEVEL SECURITY` has the same delay with triggers. The remedy is to let an administrator install the triggers, or to deploy the new shapes before the migration.
