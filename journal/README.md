@@ -191,5 +191,6 @@ These describe whole parts at more length than the manual has room for, as they 
 - [What is still late](what-is-still-late.md): why each known issue of lateness remains, and which promises each keeps broken.
 - [Faster tests](faster-tests.md): what each part of CI costs, and one weighted pool in place of a chain.
 - [Overload at `4bf6f264`](overload-at-4bf6f264.md): six ways in which restarts, outages and too much load made clients late, with no wrong answer.
+- [A reading of the engine's fixes since `4bf6f264`](engine-fixes-reading.md): what held on the real programs, the leaks that remained, and tests that a new 409 had made vacuous.
 - [Field reports at `4bf6f264`](field-reports-at-4bf6f264.md): faults that other engines' users have reported, and a support desk's queries, tried on this one.
 - [The fleet](fleet.md): on 52 machines the limit was packets, not cores or the log. Bundling them let 1.5 million clients pass.

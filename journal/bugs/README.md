@@ -16,6 +16,8 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [A claim that only the API reads misfiles a write](claim-that-only-the-api-reads-misfiles-a-write.md), which is open
 - [Reads of many partitions made the application's writes fail](reads-of-many-partitions-make-the-applications-writes-fail.md): `field/reads-of-many-partitions-make-the-applications-writes-fail`
 - [A subscriber of a standby stopped at the upgrade](subscriber-of-a-standby-stops-at-the-upgrade.md): `reread/subscriber-of-a-standby-stops-at-the-upgrade`
+- [One client of a proxy vouched for another](one-proxied-client-vouches-for-another.md), and [a handle from an earlier release had no term](old-handle-has-no-term.md)
+- [A first file of shapes came back after one that had a pool](first-file-returns-after-one-with-a-pool.md)
 - [A column list could deadlock, or make a table's updates fail](column-list-deadlocks-or-fails-updates.md)
 - What was left of [a hand edit of the catalog](undone-catalog-edit-leaves-wrong-rows.md), of [`pg_upgrade` to 18](updates-fail-after-pg-upgrade-to-18.md#the-guard) and of [a copied subscriber](copied-subscriber-stops.md)
 
