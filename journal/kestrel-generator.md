@@ -12,7 +12,7 @@ Figures are from virtual machines with 32 AMD EPYC cores and nothing else runnin
 |---|---|--:|--:|
 | A core for each worker (`9f3409a1`). Twelve workers had shared six. | rough at full size: own p99 of the worst 10 s, against 20 ms | 26.6 ms | 0.7 ms |
 | | its own part of the edge's kill, against 400 ms | 367 ms | 21 ms |
-| One signature in 64 is verified (`6319a7a3`). Two P-384 verifications were over a third of a worker's CPU after a kill. | 1,500 reconnections on one worker | 1,819 ms | 733 ms |
+| One signature in 64 is verified (`6319a7a3`). Two P-384 verifications were over a quarter of a worker's CPU after a kill. | 1,500 reconnections on one worker | 1,819 ms | 733 ms |
 | | CPU for a gathered row | 7.75 µs | 5.60 µs |
 | Fewer copies, a word-wise scan of strings, and long pages read in pieces (`7b006fcd`) | the same | 5.60 µs | 5.07 µs |
 | | own p99 of the worst 10 s | 11.1 ms | 5.1 ms |
@@ -40,7 +40,7 @@ Kestrel's `--phases` measures the workers too. These are from two workers that e
 
 - A reconnection in a wave takes about 0.4 ms. Before keys were made beforehand, the handshake was 57% of it, and the rest mostly the kernel's.
 - A first-sync row takes 5 to 11 µs in screens, with its share of the handshakes, and 1.7 to 2.6 µs over SSE.
-- At full size the sixteen workers held 150,000 TLS connections and 1.85 million queries in 4.0 GiB. The oracle checked 2.2 million queries in 15 s, after 26 s of writes.
+- At full size the sixteen workers held 150,000 TLS connections and about 1.9 million queries in 4.0 GiB. The oracle checked 2.2 million queries in 15 s, after 26 s of writes.
 
 ## Headroom
 
@@ -65,7 +65,7 @@ kestrel run --profile machine --mix screens --seed 9101 --seconds 20 --producer 
 
 Two more runs, as on 16 and 11 cores, lost 9 and 10 cores to the host. They were void in most gates, with 3.1 s and 2.3 s at the kill.
 
-When the engine sets the pace, the kill is well within the limit. It was 47, 73 and 120 ms at a tenth, with 620 reconnections for each worker, and 171 ms at a fifth, with 1,170. At [the real full size](time-at-4bf6f264.md) it was 428 ms, and 283 ms at the p99, while the collapsing engine also made 77,000 other clients reconnect.
+When the engine sets the pace, the kill is well within the limit. It was 47 and 120 ms at a tenth, with 620 reconnections for each worker, and 171 ms at a fifth, with 1,170. At [the real full size](time-at-4bf6f264.md) it was 428 ms, and 283 ms at the p99, while the collapsing engine also made 77,000 other clients reconnect.
 
 **What stands in the way** is 0.4 ms for each reconnection, where 0.3 would do. By the profile, making sockets beforehand and closing dead ones later would save a sixth. The rest is the key exchange, SHA-384 and four writes, which cannot change without changing the node's work. `--client-cores 19` gains a sixth too.
 
