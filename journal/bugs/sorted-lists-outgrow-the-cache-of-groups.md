@@ -25,3 +25,7 @@ While the cache is full, a read in a new order goes to the store.
 ## Second reading
 
 A second model read the change, and found no new fault in it.
+
+## Since then
+
+[The row cache](../row-cache.md) has replaced that code, and reserves each order in the process's account. The test is now `the_account_is_within_a_tenth_of_the_memory_in_use` in `crates/rows/tests/memory.rs`.

@@ -25,3 +25,7 @@ Those members' next reads go to the store.
 ## Second reading
 
 A second model changed arrays of up to 300 members on a real node, in descending order and with duplicates and NULLs. Live and new queries matched Postgres. The script's peak memory is still about 500 MB above its control's.
+
+## Since then
+
+[The row cache](../row-cache.md) has replaced that code. All the groups share one copy of the change, so none is dropped. The tests are `a_change_to_a_row_with_many_members_is_kept_once_for_all_of_them` in `crates/serve/tests/serve/cached_groups.rs`, and `the_groups_of_a_row_with_many_members_share_its_change` in `crates/rows/tests/rows/fills.rs`.

@@ -37,10 +37,20 @@ impl Key {
         Cells(&self.0)
     }
 
+    /// A number that is never greater than that of a later key.
+    pub fn abbreviation(&self) -> u64 {
+        first_word(self.0.iter().copied())
+    }
+
     /// Whether any cell is NULL. Such a key equals nothing in SQL, so it names no group.
     pub fn has_null(&self) -> bool {
         self.cells().any(|cell| cell.is_none())
     }
+}
+
+/// The first eight bytes, with zeros for any that are missing.
+pub(crate) fn first_word(bytes: impl Iterator<Item = u8>) -> u64 {
+    bytes.zip((0..8).rev()).fold(0, |word, (byte, place)| word | u64::from(byte) << (8 * place))
 }
 
 impl Clone for Key {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::key::first_word;
 use crate::value::{Evaluated, INVALID, LongText, MISTYPED, TOO_COSTLY, TOO_LONG, TextOrder, Ty, Value};
 use crate::{EvalError, Row, Slot, planted};
 
@@ -283,6 +284,15 @@ impl SortKey {
             bytes.extend_from_slice(&collated.rest.0);
         }
         Some(bytes)
+    }
+
+    /// A number that is never greater than that of a later key. Most keys that differ have different ones.
+    pub fn abbreviation(&self) -> u64 {
+        let collated = self.1.as_ref().filter(|_| self.0.len() < 8).and_then(|it| {
+            let key = it.order.collator()?.sort_key(&it.text)?.into_iter().chain(std::iter::repeat(0));
+            Some(key.map(|byte| if it.descending { !byte } else { byte }))
+        });
+        first_word(self.0.iter().copied().chain(collated.into_iter().flatten()))
     }
 
     fn collated_texts(&self) -> impl Iterator<Item = &CollatedText> {

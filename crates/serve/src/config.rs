@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use sv_engine::{Limits, OneThread, Threads, Tuning};
 use sv_limits::Account;
+use sv_ports::Store;
+use sv_rows::RowCache;
 
 use crate::collations::TextOrderPolicy;
 use crate::pool::Pool;
@@ -24,8 +26,8 @@ pub struct Config {
     pub buffer_bytes: usize,
     /// The rows that windows cache near their fences. With less, they read the store more often.
     pub window_bytes: usize,
-    /// The small groups that are kept for new queries. With less, those read the store more often.
-    pub hot_group_bytes: usize,
+    /// The row cache, which by default takes whatever the account leaves. Tests lower it, to have the store read.
+    pub cached_row_bytes: usize,
     /// The greatest limit that a window may have.
     pub max_window_rows: u32,
     pub max_subscriptions: usize,
@@ -69,7 +71,7 @@ impl Default for Config {
             view_bytes,
             buffer_bytes,
             window_bytes,
-            hot_group_bytes: 1 << 30,
+            cached_row_bytes: usize::MAX,
             max_window_rows: 1000,
             max_subscriptions,
             recent_commits: 1 << 20,
@@ -95,6 +97,11 @@ impl Config {
         self.tuning.workers = workers;
         let pool = Arc::new(Pool::new(workers));
         Config { threads: pool.clone(), pool: Some(pool), ..self }
+    }
+
+    pub(crate) fn row_cache(&self, store: Arc<dyn Store>) -> RowCache {
+        let (account, limit_bytes) = (self.account.clone(), self.cached_row_bytes);
+        RowCache::new(store, &sv_rows::Config { account, limit_bytes, retention: self.retention })
     }
 
     pub(crate) fn engine_tuning(&self) -> Tuning {

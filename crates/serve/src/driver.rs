@@ -17,7 +17,6 @@ use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use crate::fetches::Fetches;
-use crate::hot_groups::HotGroups;
 use crate::intake::Intake;
 use crate::lag::{Lag, LagMeter};
 use crate::node::Node;
@@ -85,10 +84,10 @@ impl Driver {
     fn new(node: Arc<Node>) -> Driver {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let hot_groups = HotGroups::new(node.store.clone(), &node.config);
+        let rows = node.config.row_cache(node.store.clone());
         Driver {
-            log: hot_groups.clone().hearing(node.log.follow(None)).peekable(),
-            reads: Reads::new(hot_groups, node.config.lease),
+            log: rows.clone().hearing(node.log.follow(None)).peekable(),
+            reads: Reads::new(Arc::new(rows), node.config.lease),
             fetches: Fetches::new(node.store.clone(), node.config.scans.clone()),
             upkeep: Upkeep::new(node.clone()),
             node,

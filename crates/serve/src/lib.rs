@@ -33,7 +33,6 @@ mod fetches;
 mod front;
 mod hearing;
 mod held_pages;
-mod hot_groups;
 mod intake;
 mod kept_shape;
 mod lag;

@@ -321,9 +321,6 @@ pub struct LimitArguments {
     /// Memory for the rows that windows cache. With less, they read the store more often.
     #[arg(long, env = "SHAREDVIEW_WINDOW_BYTES", value_name = "SIZE", default_value = "512MiB", value_parser = size)]
     pub window_bytes: usize,
-    /// Memory for the small groups of rows that are kept for new queries. With less, those read the store more often.
-    #[arg(long, env = "SHAREDVIEW_HOT_GROUP_BYTES", value_name = "SIZE", default_value = "1GiB", value_parser = size)]
-    pub hot_group_bytes: usize,
     /// The greatest `limit` that a window may have.
     #[arg(long, env = "SHAREDVIEW_MAX_WINDOW_ROWS", value_name = "COUNT", default_value_t = 1000)]
     pub max_window_rows: u32,

@@ -128,7 +128,6 @@ pub fn serve_config(
         view_bytes: limits.view_bytes,
         buffer_bytes: limits.buffer_bytes,
         window_bytes: limits.window_bytes,
-        hot_group_bytes: limits.hot_group_bytes,
         max_window_rows: limits.max_window_rows,
         max_subscriptions: limits.max_subscriptions,
         scans: access.tables.scan_policy()?,

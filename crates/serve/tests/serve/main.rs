@@ -1,7 +1,7 @@
 mod aggregates;
+mod cached_groups;
 mod channels;
 mod edges;
-mod hot_groups;
 mod incarnations;
 mod omissions;
 mod openings;

@@ -16,7 +16,7 @@ async fn two_users() -> (std::sync::Arc<World>, Serve) {
     let world = kestrel();
     world.commit((10..30).flat_map(|id| [put(TEAM_PROJECTS, id, id / 10, id), put(TASKS, id, id, 0)]));
     world.commit([1, 2].map(|user| put(MEMBERS, user, user, user)));
-    let serve = world.serve(Config { hot_group_bytes: 0, ..Config::default() }).await;
+    let serve = world.serve(Config { cached_row_bytes: 0, ..Config::default() }).await;
     for user in [1, 2] {
         serve.subscribe(&shape("tasks", &visible_to(user))).await.unwrap().hydrate().await.unwrap();
     }

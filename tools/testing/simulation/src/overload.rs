@@ -51,7 +51,7 @@ pub struct Overload {
     bounds_memory: bool,
     bounds_time: bool,
     /// All the rows would fit in them, and a move would then never need a store.
-    has_hot_groups: bool,
+    has_row_cache: bool,
 }
 
 impl Overload {
@@ -63,7 +63,7 @@ impl Overload {
         slowness: 1,
         bounds_memory: true,
         bounds_time: true,
-        has_hot_groups: false,
+        has_row_cache: false,
     };
     /// Even at the steady rate, its backlog would be gone in 60 s.
     pub const BURST: Overload = Overload { seconds: 20, load: 5.0, ..Overload::STEADY };
@@ -80,9 +80,9 @@ impl Overload {
         Overload { bounds_memory: false, bounds_time: false, ..self }
     }
 
-    /// The same with hot groups, as a node has by default.
-    pub const fn with_hot_groups(self) -> Overload {
-        Overload { has_hot_groups: true, ..self }
+    /// The same with the row cache, as a node has by default.
+    pub const fn with_row_cache(self) -> Overload {
+        Overload { has_row_cache: true, ..self }
     }
 
     pub fn run(self, seed: u64) -> Outcome {
@@ -91,7 +91,7 @@ impl Overload {
 
     fn serve_config(self) -> sv_serve::Config {
         let mut config = sv_serve::Config::default();
-        config.hot_group_bytes = if self.has_hot_groups { config.hot_group_bytes / SCALE } else { 0 };
+        config.cached_row_bytes = if self.has_row_cache { (1 << 30) / SCALE } else { 0 };
         config.page_bytes /= SCALE;
         config.buffer_bytes = if self.bounds_memory { config.buffer_bytes / SCALE } else { 1 << 40 };
         config.lease *= if self.bounds_time { 1 } else { 100 };

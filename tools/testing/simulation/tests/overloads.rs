@@ -39,9 +39,9 @@ fn a_serve_node_that_was_slow_catches_up() {
 }
 
 #[test]
-fn hot_groups_prolong_neither_of_those() {
-    assert_eq!(Overload::BURST.with_hot_groups().run(0).violation, None);
-    assert_eq!(Overload::SLOW_SERVE.with_hot_groups().run(0).violation, None);
+fn the_row_cache_prolongs_neither_of_those() {
+    assert_eq!(Overload::BURST.with_row_cache().run(0).violation, None);
+    assert_eq!(Overload::SLOW_SERVE.with_row_cache().run(0).violation, None);
 }
 
 /// In this seed a tick is due at each of the driver's steps for over six seconds.

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use crate::{File, assert_none, files};
 
 /// Each of the engine's libraries, and all the others that it may depend on. The binary may use any.
-const LAYERS: [(&str, &[&str]); 16] = [
+const LAYERS: [(&str, &[&str]); 17] = [
     ("model", &[]),
     ("expr", &["model"]),
     ("query", &["model", "expr"]),
@@ -15,7 +15,8 @@ const LAYERS: [(&str, &[&str]); 16] = [
     ("collation", &["model"]),
     ("ports", &["model", "expr"]),
     ("sort", &[]),
-    ("serve", &["model", "query", "engine", "limits", "collation", "ports"]),
+    ("rows", &["model", "expr", "limits", "ports"]),
+    ("serve", &["model", "query", "engine", "limits", "collation", "ports", "rows"]),
     ("store", &["model", "expr", "collation", "ports"]),
     ("ingest", &["model", "ports", "sort"]),
     ("log", &["model", "ports"]),
@@ -30,7 +31,7 @@ const CORE: [&str; 4] = ["model", "expr", "query", "engine"];
 const RUNTIMES: [&str; 7] = ["tokio", "futures", "async", "hyper", "metrics", "tracing", "rand"];
 
 /// What the simulation runs, and must be able to replay.
-const SIMULATED: [&str; 5] = ["serve", "store", "ingest", "log", "cluster"];
+const SIMULATED: [&str; 6] = ["rows", "serve", "store", "ingest", "log", "cluster"];
 
 fn dependencies(folder: &str) -> Vec<String> {
     let manifest: toml::Table = toml::from_str(&files(folder, "Cargo.toml")[0].text).unwrap();

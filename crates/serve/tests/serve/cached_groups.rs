@@ -36,7 +36,7 @@ async fn other_queries_of_the_same_groups_need_no_store_at_any_later_position() 
 
     assert_eq!(ids(&serve, newest("assignee = 1"), second).await, [32, 21, 11]);
     assert_eq!(ids(&serve, newest("assignee = 2"), second).await, [12, 2]);
-    // So many changes have the image made anew, and they must then be undone.
+    // The cached rows are given these changes, which must then be undone.
     let last = (0..100).map(|version| world.commit([put(TASKS, 39, 2, 100 + version)])).max().unwrap();
     assert_eq!(ids(&serve, newest("assignee > 198"), last).await, [39]);
     assert_eq!(ids(&serve, newest("assignee IN (1, 9)"), first).await, [39, 31, 29]);
@@ -70,7 +70,7 @@ async fn a_busy_group_is_followed_only_while_it_is_read() {
     world.commit((0..40).map(|id| put(TASKS, id, 1 + id % 2, id % 10)));
     let serve = world.serve(Config::default()).await;
     serve.subscribe(&newest("assignee = 0")).await.unwrap();
-    for (assignee, changes, needs_store) in [(0, 1, true), (1, 100, false), (2, 100, false), (3, 200, true)] {
+    for (assignee, changes, needs_store) in [(0, 1, true), (1, 200, false), (2, 200, false), (3, 400, true)] {
         let at = (0..changes).map(|version| world.commit([put(TASKS, 39, 2, 10 + version)])).max().unwrap();
         pass_time(&world, 1).await;
         world.0.lock().reads = 0;
@@ -84,7 +84,7 @@ async fn a_busy_group_is_followed_only_while_it_is_read() {
 async fn a_few_changes_do_not_have_a_group_that_is_too_large_fetched_again() {
     let world = kestrel();
     world.commit((0..20_000).map(|id| put(TASKS, id, 1, id % 10)));
-    let serve = world.serve(Config { hot_group_bytes: 8 << 20, ..Config::default() }).await;
+    let serve = world.serve(Config { cached_row_bytes: 8 << 20, ..Config::default() }).await;
     serve.subscribe(&newest("assignee < 10")).await.unwrap();
     let mut reads = Vec::new();
     for round in 10..13 {
@@ -102,7 +102,7 @@ async fn a_project_that_moves_does_not_have_every_assignees_window_read_again() 
     let world = kestrel();
     world.commit((0..400).map(|id| put(TASKS, id, 7, id % 40)));
     let (serve, mut feeds) =
-        (world.serve(Config { hot_group_bytes: 0, ..Config::default() }).await, Vec::new());
+        (world.serve(Config { cached_row_bytes: 0, ..Config::default() }).await, Vec::new());
     for user in 0..40 {
         let filter =
             format!("assignee = {user} AND project IN (SELECT project FROM team_projects WHERE team = 1)");
@@ -133,7 +133,7 @@ fn change_chat(world: &World, id: u32, old: Option<[u32; 2]>, new: [u32; 2]) -> 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_change_to_a_row_with_many_members_is_not_kept_for_each_of_them() {
+async fn a_change_to_a_row_with_many_members_is_kept_once_for_all_of_them() {
     let world = World::new(&[("chats", &["id", "members"])]);
     for table in Arc::make_mut(&mut world.0.lock().database.catalog).tables.values_mut() {
         let members = &mut Arc::make_mut(table).columns[1];
@@ -141,7 +141,8 @@ async fn a_change_to_a_row_with_many_members_is_not_kept_for_each_of_them() {
     }
     change_chat(&world, 1, None, [1000, 1700]);
     change_chat(&world, 2, None, [1, 3]);
-    let serve = world.serve(Config { hot_group_bytes: 8 << 20, ..Config::default() }).await;
+    // A copy of the change for each member would not fit.
+    let serve = world.serve(Config { cached_row_bytes: 8 << 20, ..Config::default() }).await;
     // Each limit makes another subscription, which must read the user's group.
     let chats = async |user: u32, limit: u32| {
         let filter = format!("'{user}' = ANY (members) ORDER BY id LIMIT {limit}");
@@ -156,10 +157,8 @@ async fn a_change_to_a_row_with_many_members_is_not_kept_for_each_of_them() {
     change_chat(&world, 2, Some([1, 3]), [2, 4]);
     pass_time(&world, 1).await;
     world.0.lock().reads = 0;
-    for (user, count) in [(1, 0), (2, 1), (3, 1)] {
+    for (user, count) in [(1, 0), (2, 1), (3, 1), (1000, 1), (1699, 1)] {
         assert_eq!(chats(user, 4).await, count, "user {user}");
     }
-    assert_eq!(world.0.lock().reads, 0, "the small chat's change was not kept");
-    assert_eq!(chats(1000, 4).await, 1);
-    assert!(world.0.lock().reads > 0, "the large chat's change was kept for each member");
+    assert_eq!(world.0.lock().reads, 0, "a change was not kept");
 }

@@ -1,0 +1,168 @@
+//! The cache as its writer and its readers see it.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use sv_limits::{Account, Fuel};
+use sv_model::{Page, Priority, Want};
+use sv_ports::{LogEvent, Read, Store, StoreError};
+use tokio::time::Instant;
+
+use crate::fill::{Filling, Fills};
+use crate::group::Cached;
+use crate::memory::{Demand, Memory};
+use crate::pages;
+use crate::register::Groups;
+use crate::sieve::Sieve;
+use crate::steps::Steps;
+use crate::sweep::Sweep;
+use crate::view::Question;
+
+/// A read of more groups is left to the store.
+const MOST_GROUPS: usize = 4096;
+
+pub struct Config {
+    /// The process's.
+    pub account: Account,
+    /// A bound of the cache's own, besides the account's.
+    pub limit_bytes: usize,
+    /// How long the store keeps history. The cache keeps less.
+    pub retention: Duration,
+}
+
+/// Its clones are the same cache. It answers [`Store::read`] from memory if it can, and otherwise asks the store. Of the
+/// store's other questions it passes on only [`Store::is_out_of_reach`].
+#[derive(Clone)]
+pub struct RowCache {
+    shared: Arc<Shared>,
+    fuel: Option<Fuel>,
+}
+
+struct Shared {
+    fills: Arc<Fills>,
+    /// Only the writer takes it.
+    sweep: Mutex<Sweep>,
+    /// The reads that were answered here, and the others.
+    reads: [metrics::Counter; 2],
+}
+
+impl RowCache {
+    /// Its fills run on the runtime on which this is called.
+    pub fn new(store: Arc<dyn Store>, config: &Config) -> RowCache {
+        let fills = Fills::new(store, Groups::new(Memory::new(&config.account, config.limit_bytes)));
+        let reads =
+            ["memory", "store"].map(|from| metrics::counter!("sharedview_group_reads_total", "from" => from));
+        let shared =
+            Shared { fills: Arc::new(fills), sweep: Mutex::new(Sweep::new(config.retention)), reads };
+        RowCache { shared: Arc::new(shared), fuel: None }
+    }
+
+    /// The same cache, for one user's narrowed queries. Their first read fills their groups, which may then take all the
+    /// room that there is. A long read spends the fuel between its steps, where another only yields.
+    pub fn for_narrowed_queries(&self, fuel: Fuel) -> RowCache {
+        RowCache { shared: self.shared.clone(), fuel: Some(fuel) }
+    }
+
+    /// One writer must call it with each event of the log, in order. A read that is ahead of the writer goes to the store.
+    pub fn hear(&self, event: &LogEvent) {
+        let mut sweep = self.shared.sweep.lock();
+        self.groups().hear(event);
+        sweep.run_if_due(self.groups());
+    }
+
+    /// Passes on the log, and [hears](RowCache::hear) each event first.
+    pub fn hearing(self, log: BoxStream<'static, LogEvent>) -> BoxStream<'static, LogEvent> {
+        log.inspect(move |event| self.hear(event)).boxed()
+    }
+
+    /// What it has charged to the account.
+    pub fn bytes(&self) -> usize {
+        self.groups().memory.bytes()
+    }
+
+    fn groups(&self) -> &Groups {
+        &self.shared.fills.groups
+    }
+
+    /// The read's remaining groups, if they all have what it needs.
+    fn find(&self, read: &Read) -> Option<Vec<Arc<Cached>>> {
+        let groups = read.remaining_groups().1;
+        let mut found = Vec::with_capacity(groups.len());
+        for group in groups {
+            found.push(self.groups().get(group).filter(|it| it.covers(&it.state.lock(), read))?);
+        }
+        Some(found)
+    }
+
+    /// It is `None` if the store must be asked.
+    async fn answer(&self, read: &Read, filled_bytes: &mut u64) -> Result<Option<Page>, StoreError> {
+        let is_ordered = matches!(read.want, Want::Ordered { .. });
+        if !(1..=MOST_GROUPS).contains(&read.groups.len()) || is_ordered && read.after.is_some() {
+            return Ok(None);
+        }
+        let is_narrowed =
+            self.fuel.is_some() || read.filter.is_some() && read.priority == Priority::FirstSync;
+        let demand = if is_narrowed { Demand::Constant } else { Demand::Occasional };
+        // Live delivery waits for nothing but its own rows.
+        let (may_wait, mut may_fill) = (read.after.is_none() && read.priority != Priority::Move, true);
+        // It may wait for others, fill what is left, wait for the rest of that, and then answer.
+        for is_last in [false, false, false, true] {
+            if let Some(groups) = self.find(read) {
+                return Ok(self.page(read, demand, &groups).await);
+            }
+            match (may_wait && !is_last).then(|| self.shared.fills.begin(read, demand, may_fill)).flatten() {
+                Some(Filling::Begun(first_page)) => {
+                    (*filled_bytes, may_fill) = (first_page.await.unwrap_or(Ok(0))?, false);
+                }
+                Some(Filling::ByOthers(fills)) => {
+                    for fill in fills {
+                        if !fill.wait().await {
+                            return Ok(None);
+                        }
+                    }
+                }
+                None => break,
+            }
+        }
+        Ok(None)
+    }
+
+    async fn page(&self, read: &Read, demand: Demand, groups: &[Arc<Cached>]) -> Option<Page> {
+        let filter = read.filter.as_deref().zip(groups.first());
+        let question = Question {
+            read,
+            demand,
+            memory: &self.groups().memory,
+            now: Instant::now(),
+            order: if let Want::Ordered { range, .. } = &read.want { Some(&range.order) } else { None },
+            sieve: filter
+                .map(|(filter, first)| Sieve::new(filter, &first.arranged.table))
+                .unwrap_or_default(),
+            by: OnceLock::new(),
+        };
+        let first = (read.groups.len() - groups.len()) as u32;
+        pages::answer(&question, (first, groups), &mut Steps::new(self.fuel.as_ref())).await
+    }
+}
+
+#[async_trait::async_trait]
+impl Store for RowCache {
+    async fn read(&self, read: Read) -> Result<Page, StoreError> {
+        let mut filled_bytes = 0;
+        let answer = self.answer(&read, &mut filled_bytes).await?;
+        self.shared.reads[usize::from(answer.is_none())].increment(1);
+        let mut page = match answer {
+            Some(page) => page,
+            None => self.shared.fills.store.read(read).await?,
+        };
+        page.filled_bytes = page.filled_bytes.saturating_add(filled_bytes);
+        Ok(page)
+    }
+
+    async fn is_out_of_reach(&self) -> bool {
+        self.shared.fills.store.is_out_of_reach().await
+    }
+}

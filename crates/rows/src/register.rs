@@ -1,0 +1,205 @@
+//! Which groups the cache has, and how the log reaches them.
+//!
+//! The writer says how far a batch goes before it applies that batch. A group that is added meanwhile takes only later changes
+//! from the log, and the earlier ones from the store. So the register's lock is held only between batches, and by a miss.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use dashmap::DashMap;
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use sv_model::{
+    ArrangementId, Batch, Catalog, Change, Group, Key, Mark, Position, SourceHistory, Table, TableId,
+    Transaction, planted,
+};
+use sv_ports::{LogEvent, Read};
+
+use crate::group::{Arranged, Cached, ChangedRows, Logged, MOST_PENDING, Phase};
+use crate::memory::{Demand, Memory};
+
+const MAP_SHARDS: usize = 256;
+/// What the writer may spend, in one batch, on applying changes to rows that are changed more often than they are read.
+const WORK_PER_BATCH: usize = 8192;
+
+pub(crate) struct Groups {
+    pub memory: Memory,
+    map: DashMap<Group, Arc<Cached>, FixedState>,
+    pub register: Mutex<Register>,
+}
+
+pub(crate) struct Register {
+    history: SourceHistory,
+    catalog: Arc<Catalog>,
+    /// The writer has applied the log up to here.
+    pub frontier: Position,
+    /// It has begun to apply it up to here.
+    pub begun: Mark,
+    /// A migration can change rows with no change in the log. So nothing is kept from before the last one of its table,
+    /// or from before the node began to follow this history.
+    migrated_at: BTreeMap<TableId, Position>,
+    began_at: Position,
+    arranged: BTreeMap<ArrangementId, Arc<Arranged>>,
+    /// All groups, in the order in which the sweep next visits them.
+    pub to_sweep: VecDeque<Arc<Cached>>,
+}
+
+/// Whether the rows that were read under one definition are also those of the other.
+fn has_same_rows(one: &Table, other: &Table) -> bool {
+    (one.schema_version, &one.primary_key) == (other.schema_version, &other.primary_key)
+        && one.has_same_columns(other)
+}
+
+impl Register {
+    fn begin(&mut self, position: Position, catalog: &Arc<Catalog>) {
+        std::mem::take(&mut self.arranged).values().for_each(|it| it.end());
+        (self.began_at, self.history.incarnation) = (position, catalog.lineage.current());
+        (self.catalog, self.migrated_at) = (catalog.clone(), BTreeMap::new());
+    }
+
+    fn migrate(&mut self, position: Position, catalog: &Arc<Catalog>) {
+        if catalog.lineage.current() != self.history.incarnation {
+            return self.begin(position, catalog);
+        }
+        let former = std::mem::replace(&mut self.catalog, catalog.clone());
+        let is_same = |id| {
+            former
+                .tables
+                .get(&id)
+                .zip(catalog.tables.get(&id))
+                .is_some_and(|(old, new)| has_same_rows(old, new))
+                || planted!("cached-group-outlives-migration")
+        };
+        self.migrated_at.retain(|id, _| catalog.tables.contains_key(id));
+        self.migrated_at.extend(catalog.tables.keys().filter(|id| !is_same(**id)).map(|id| (*id, position)));
+        let has_ended = |id: &ArrangementId, it: &mut Arc<Arranged>| {
+            !(catalog.arrangements.contains_key(id) && is_same(it.table.id))
+        };
+        self.arranged.extract_if(.., has_ended).for_each(|(_, it)| it.end());
+    }
+
+    /// Whether the read could be answered here, once its groups had been filled.
+    pub fn suits(&self, read: &Read) -> bool {
+        let (from, through) = read.want.span();
+        let is_known = |groups: &[Group]| {
+            let arrangement = self.catalog.arrangements.get(&groups[0].arrangement);
+            arrangement.is_some_and(|(it, _)| self.migrated_at.get(&it.table).is_none_or(|at| *at <= from))
+        };
+        read.history == self.history
+            && (self.began_at <= from && through <= self.frontier)
+            && read.groups.chunk_by(|a, b| a.arrangement == b.arrangement).all(is_known)
+    }
+}
+
+impl Groups {
+    pub fn new(memory: Memory) -> Groups {
+        let (history, catalog, frontier, migrated_at, arranged, to_sweep) = Default::default();
+        let (begun, began_at) = (Mark::whole(frontier), frontier);
+        let register =
+            Register { history, catalog, frontier, begun, migrated_at, began_at, arranged, to_sweep };
+        let map = DashMap::with_hasher_and_shard_amount(FixedState::default(), MAP_SHARDS);
+        Groups { memory, map, register: Mutex::new(register) }
+    }
+
+    pub fn get(&self, group: &Group) -> Option<Arc<Cached>> {
+        self.map.get(group).map(|it| it.clone())
+    }
+
+    /// Begins to follow a group that [suits](Register::suits), in the place of any that has gone.
+    pub fn add(&self, register: &mut Register, group: &Group, demand: Demand) -> Option<Arc<Cached>> {
+        let Register { history, catalog, frontier, begun, arranged, to_sweep, .. } = register;
+        let arranged = arranged.entry(group.arrangement).or_insert_with(|| {
+            let (arrangement, _) = &catalog.arrangements[&group.arrangement];
+            let table = catalog.tables[&arrangement.table].clone();
+            Arc::new(Arranged::new(*history, table, arrangement.by.clone(), *frontier))
+        });
+        let since = if planted!("cached-group-added-during-a-batch") { *frontier } else { begun.position };
+        let cached = Arc::new(Cached::new(group.clone(), arranged.clone(), since, demand, &self.memory)?);
+        self.map.insert(group.clone(), cached.clone());
+        to_sweep.push_back(cached.clone());
+        Some(cached)
+    }
+
+    pub fn remove(&self, cached: &Arc<Cached>) {
+        self.map.remove_if(&cached.group, |_, it| Arc::ptr_eq(it, cached));
+    }
+
+    pub fn hear(&self, event: &LogEvent) {
+        match event {
+            LogEvent::Start(start) => {
+                let register = &mut *self.register.lock();
+                register.history.epoch = start.epoch;
+                (register.frontier, register.begun) = (start.position, Mark::whole(start.position));
+                register.begin(start.position, &start.catalog);
+            }
+            LogEvent::Batch(batch) => self.follow(batch),
+        }
+    }
+
+    fn follow(&self, batch: &Batch) {
+        let mut spare_work = WORK_PER_BATCH;
+        for transactions in batch.by_catalog() {
+            let mut register = self.register.lock();
+            register.begun = batch.to;
+            transactions[0].catalog.iter().for_each(|it| register.migrate(transactions[0].position, it));
+            let all = Vec::from_iter(register.arranged.iter().map(|(id, it)| (*id, it.clone())));
+            drop(register);
+            for (id, arranged) in &all {
+                for transaction in transactions {
+                    for change in
+                        transaction.changes.iter().filter(|change| change.table == arranged.table.id)
+                    {
+                        self.take((*id, arranged), transaction, change, &mut spare_work);
+                    }
+                }
+            }
+        }
+        let register = &mut *self.register.lock();
+        (register.frontier, register.begun) = (batch.to.frontier(), batch.to);
+        register.arranged.retain(|_, it| Arc::strong_count(it) > 1);
+        register.arranged.values().for_each(|it| it.advance(register.frontier));
+    }
+
+    /// Gives a change to those groups of one arrangement that have either of its rows.
+    fn take(
+        &self,
+        (arrangement, arranged): (ArrangementId, &Arc<Arranged>),
+        &Transaction { position, xid, .. }: &Transaction,
+        change: &Change,
+        spare_work: &mut usize,
+    ) {
+        let mut held = smallvec::SmallVec::<[Arc<Cached>; 2]>::new();
+        change.each_key(&arranged.by, |key| {
+            let cached = self.get(&Group { arrangement, key: Key::from_encoded(key) });
+            held.extend(cached.filter(|it| Arc::ptr_eq(&it.arranged, arranged)));
+        });
+        if held.is_empty() {
+            return;
+        }
+        held.sort_unstable_by(|a, b| a.group.key.cmp(&b.group.key));
+        held.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        // A row may list thousands of members, so its keys are worked out once for all their groups.
+        let sides = [&change.old, &change.new]
+            .map(|row| row.as_ref().map(|row| arranged.by.keys(row)).unwrap_or_default());
+        let rows = ChangedRows::new([&change.old, &change.new], &self.memory);
+        for cached in held {
+            let mut state = cached.state.lock();
+            if state.phase == Phase::Followed && state.since < position {
+                let are_inside = sides.each_ref().map(|keys| keys.binary_search(&cached.group.key).is_ok());
+                match rows.clone() {
+                    Some(rows) => state.append(Logged { position, xid, rows, are_inside }),
+                    None => state.clear(Phase::Gone),
+                }
+                let count = state.changes.len().saturating_sub(MOST_PENDING);
+                if *spare_work > 0 {
+                    *spare_work =
+                        spare_work.saturating_sub(state.apply(count, (*spare_work).min(WORK_PER_BATCH / 8)));
+                }
+            }
+            if state.phase == Phase::Gone {
+                drop(state);
+                self.remove(&cached);
+            }
+        }
+    }
+}

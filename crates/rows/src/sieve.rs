@@ -1,0 +1,64 @@
+//! Applies a read's filter, with as few looks at rows as it can.
+
+use smallvec::SmallVec;
+use sv_expr::Filter;
+use sv_model::{Key, Row, Slot, Table, TableId};
+
+use crate::rows::hash;
+use crate::sorted::Place;
+
+/// Once a read's filter has taken this many steps, it rejects no more rows. Its reader shares the time among users.
+const MOST_STEPS: usize = 4 << 20;
+pub(crate) const MOST_LISTS: usize = 3;
+const MOST_KEYS: usize = 1024;
+/// One search takes about as long as passing over this many rows by their hashes.
+const ROWS_PER_SEARCH: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Sieve<'a> {
+    filter: Option<&'a Filter>,
+    /// Some columns, each with the hashes that a row can have there and pass.
+    pub lists: SmallVec<[(Slot, Box<[bool; 256]>); MOST_LISTS]>,
+    /// The only primary keys that a row of this table can have and pass.
+    keys: Option<(TableId, Vec<Place>)>,
+}
+
+impl<'a> Sieve<'a> {
+    pub fn new(filter: &'a Filter, table: &Table) -> Sieve<'a> {
+        let lists = filter.lists().take(MOST_LISTS).map(|(slot, texts)| {
+            let mut hashes = Box::new([false; 256]);
+            texts.for_each(|text| hashes[usize::from(hash(Some(text)))] = true);
+            (slot, hashes)
+        });
+        let keys = primary_keys(filter, table).map(|keys| (table.id, keys));
+        Sieve { filter: Some(filter), lists: lists.collect(), keys }
+    }
+
+    /// The primary keys to look for, if that is the quicker way to read a group of so many rows.
+    pub fn keys(&self, table: TableId, rows: usize) -> Option<&[Place]> {
+        let (_, keys) = self
+            .keys
+            .as_ref()
+            .filter(|(id, keys)| *id == table && keys.len() <= 1 + rows / ROWS_PER_SEARCH)?;
+        Some(keys)
+    }
+
+    /// `steps` is what the filter has taken in this read.
+    #[inline]
+    pub fn passes(&self, row: &Row, steps: &mut usize) -> bool {
+        let (filter, steps) = (self.filter.filter(|_| *steps < MOST_STEPS), std::cell::Cell::from_mut(steps));
+        filter.is_none_or(|filter| !filter.rejects(row, &|more| steps.update(|steps| steps + more)))
+    }
+}
+
+/// It is `None` unless the filter lists the values of every column of the key, and they make few keys.
+fn primary_keys(filter: &Filter, table: &Table) -> Option<Vec<Place>> {
+    let mut keys = vec![Key::default()];
+    for slot in &table.primary_key {
+        let (_, texts) = filter.lists().find(|(listed, _)| listed == slot)?;
+        let longer =
+            texts.flat_map(|text| keys.iter().map(move |key| Key::new(key.cells().chain([Some(text)]))));
+        keys = Some(Vec::from_iter(longer.take(MOST_KEYS + 1))).filter(|keys| keys.len() <= MOST_KEYS)?;
+    }
+    Some(keys.into_iter().map(Place::of_primary_key).collect())
+}

@@ -1,0 +1,192 @@
+//! Which reads fill their groups, who waits for that and pays for it, and when groups leave.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use sv_limits::Class;
+use sv_model::value::{Collator, TextOrder};
+use sv_model::{Position, Priority, SortType, Want};
+use sv_ports::{Read, Store, Tab};
+use tokio::time::{Instant, sleep};
+
+use crate::world::*;
+
+/// Projects of 100 tasks.
+fn put_projects(world: &mut World, projects: u64) -> Position {
+    world.put((0..100 * projects).map(|id| Task::typical(id, id / 100, 0)))
+}
+
+fn rows_of(world: &World, projects: impl IntoIterator<Item = u64>) -> Read {
+    world.read(groups(0, projects), Want::Rows { at: world.mark.frontier() })
+}
+
+fn is_hit(world: &World, read: Read) -> bool {
+    world.cache.read(Read { priority: Priority::Move, ..read }).now_or_never().is_some()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_narrowed_query_fills_at_its_first_read_and_a_plain_shape_at_its_second() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 2);
+    world.narrowed.read(rows_of(&world, [0])).await.unwrap();
+    assert!(is_hit(&world, rows_of(&world, [0])));
+    for is_filled in [false, true] {
+        world.cache.read(rows_of(&world, [1])).await.unwrap();
+        assert_eq!(is_hit(&world, rows_of(&world, [1])), is_filled);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_share_one_fill_which_outlives_the_first_and_is_charged_to_their_tab() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 3);
+    world.database.slowness.store(100, Relaxed);
+    let (tab, mut charges) = Tab::open();
+    assert!(world.narrowed.read(Read { tab: Some(tab), ..rows_of(&world, 0..3) }).now_or_never().is_none());
+    for page in join_all((0..3).map(|project| world.narrowed.read(rows_of(&world, [project])))).await {
+        assert_eq!(page.map(|page| (page.items.len(), page.filled_bytes)), Ok((100, 0)));
+    }
+    assert_eq!((world.store_reads(), Tab::take_sum(&mut charges)), (1, FILLED_BYTES));
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_tab_the_page_of_the_reader_who_began_a_fill_says_what_it_cost() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 1);
+    let pages = join_all([0, 1].map(|_| world.narrowed.read(rows_of(&world, [0])))).await;
+    assert!(pages.into_iter().map(|page| page.unwrap().filled_bytes).eq([FILLED_BYTES, 0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_waits_for_no_fill_and_another_reader_only_briefly() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 1);
+    world.database.slowness.store(50_000, Relaxed);
+    assert!(world.narrowed.read(rows_of(&world, [0])).now_or_never().is_none());
+    sleep(Duration::from_millis(1)).await;
+    world.database.slowness.store(0, Relaxed);
+    for (priority, most) in [(Priority::Move, 0), (Priority::FirstSync, 250), (Priority::FirstSync, 0)] {
+        let began = Instant::now();
+        world.narrowed.read(Read { priority, ..rows_of(&world, [0]) }).await.unwrap();
+        assert!(began.elapsed() <= Duration::from_millis(most), "{priority:?} waited {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_of_many_pages_is_filled_and_one_that_is_too_large_is_tried_only_once() {
+    let mut world = World::new(16 << 20, Duration::from_secs(86_400));
+    world.put((0..30_000).map(|id| Task::typical(id, u64::from(id >= 5000), 0)));
+    let first_page = |world: &World, project| Read { limit_bytes: 100, ..rows_of(world, [project]) };
+    for project in [0, 1] {
+        world.narrowed.read(first_page(&world, project)).await.unwrap();
+    }
+    world.put((5000..6000).map(|id| Task::typical(id, 1, 1)));
+    world.pass(100).await;
+    world.store_reads();
+    for (project, reads) in [(0, 0), (1, 1)] {
+        world.narrowed.read(first_page(&world, project)).await.unwrap();
+        world.pass(1).await;
+        assert_eq!(world.store_reads(), reads);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_read_takes_the_place_of_the_groups_that_are_in_use() {
+    let mut world = World::new(4 << 20, Duration::from_secs(86_400));
+    put_projects(&mut world, 400);
+    world.narrowed.read(rows_of(&world, 0..10)).await.unwrap();
+    for project in 10..400 {
+        world.narrowed.read(rows_of(&world, [project])).await.unwrap();
+    }
+    world.pass(30).await;
+    assert!(is_hit(&world, rows_of(&world, 0..10)) && !is_hit(&world, rows_of(&world, [399])));
+    // Once the others have been idle for a while, there is room again.
+    world.pass(85).await;
+    world.narrowed.read(rows_of(&world, [399])).await.unwrap();
+    assert!(is_hit(&world, rows_of(&world, [0, 9, 399])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_groups_that_were_read_longest_ago_make_way_for_work_and_idle_ones_leave() {
+    let mut world = World::new(4 << 20, Duration::from_secs(86_400));
+    put_projects(&mut world, 100);
+    for project in (0..100).chain(0..10) {
+        world.narrowed.read(rows_of(&world, [project])).await.unwrap();
+        sleep(Duration::from_millis(1)).await;
+    }
+    let work = world.account.reserve(Class::Work, 3 << 19).unwrap();
+    world.pass(1).await;
+    assert!((2900 << 10..=3 << 20).contains(&world.account.used()), "{}", world.account.used());
+    assert!(is_hit(&world, rows_of(&world, 0..10)) && !is_hit(&world, rows_of(&world, [10])));
+    drop(work);
+    world.pass(21 * 60).await;
+    assert_eq!(world.account.used(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_are_kept_for_a_quarter_of_an_hour_and_through_new_statistics() {
+    let mut world = World::roomy();
+    let after = put_projects(&mut world, 2);
+    world.narrowed.read(rows_of(&world, 0..2)).await.unwrap();
+    for minute in 0..15 {
+        world.analyze();
+        world.put([Task::typical(minute, minute % 2, 1)]);
+        world.pass(60).await;
+    }
+    let changes = world.read(groups(0, 0..2), Want::Changes { after, through: world.mark.frontier() });
+    assert!(is_hit(&world, changes) && is_hit(&world, world.read(groups(0, 0..2), Want::Rows { at: after })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_groups_of_a_row_with_many_members_share_its_change() {
+    let mut world = World::roomy();
+    let at = world.put([]);
+    world.narrowed.read(world.read(groups(1, 0..2000), Want::Rows { at })).await.unwrap();
+    let (chat, before) = (Task { members: (0..2000).collect(), ..Task::default() }, world.cache.bytes());
+    let at = world.put([chat.clone()]);
+    assert!(world.cache.bytes() - before < 2000 * chat.row().encoded().len() / 50);
+    let page = world.cache.read(world.read(groups(1, [7]), Want::Rows { at })).now_or_never();
+    assert_eq!(page.unwrap().unwrap().items[0].new, Some(chat.row()));
+}
+
+/// An order of text that runs a function when it is next used.
+#[derive(Clone, Default)]
+struct Interrupting(Arc<Mutex<Option<Interruption>>>);
+type Interruption = Box<dyn FnOnce() + Send>;
+
+impl Collator for Interrupting {
+    fn compare(&self, a: &str, b: &str) -> std::cmp::Ordering {
+        self.0.lock().take().into_iter().for_each(|interrupt| interrupt());
+        a.cmp(b)
+    }
+
+    fn is_slow(&self, _: char) -> bool {
+        false
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_added_in_the_middle_of_a_batch_has_all_of_that_batch() {
+    plant_bug();
+    let (mut world, collator) = (World::roomy(), Interrupting::default());
+    let at = put_projects(&mut world, 2);
+    let ty = SortType::Collated { order: TextOrder::new("interrupting", collator.clone()), is_padded: false };
+    world
+        .narrowed
+        .read(world.read(groups(0, [0]), first_rows(at, order(&[(TITLE, ty)], false), 1)))
+        .await
+        .unwrap();
+
+    // The writer has passed the deletion by the time that it sorts the busy project's changes.
+    let (cache, read) = (world.narrowed.clone(), rows_of(&world, [1]));
+    *collator.0.lock() = Some(Box::new(move || assert!(cache.read(read).now_or_never().is_none())));
+    world.commit([(100, None)]);
+    world.put((0..40).map(|id| Task::typical(id, 0, 1)));
+    assert!(collator.0.lock().is_none());
+    world.pass(1).await;
+    assert_eq!(world.cache.read(rows_of(&world, [1])).now_or_never().unwrap().unwrap().items.len(), 99);
+}
