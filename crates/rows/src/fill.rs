@@ -240,11 +240,14 @@ impl Fill {
                 done += 1;
                 current = builder(done)?;
             }
-            if fetched_bytes > memory.fill_bytes(self.demand) {
+            let has_room = charge.resize(current.bytes()).is_ok() && memory.has_room(self.demand);
+            if fetched_bytes > memory.fill_bytes(self.demand)
+                || !has_room && current.bytes() > memory.page_bytes()
+            {
                 self.rowless[done].state.lock().clear(Phase::TooLarge);
                 return None;
             }
-            charge.resize(current.bytes()).ok().filter(|()| memory.has_room(self.demand))?;
+            has_room.then_some(())?;
             turn = Some(turn.or_else(|| self.fills.long_turns.try_acquire().ok())?);
             on_slow();
             read.after = page.more;

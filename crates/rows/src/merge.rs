@@ -33,7 +33,7 @@ impl<'a> List<'a> {
         from: Option<&Place>,
         is_main: bool,
     ) -> Option<List<'a>> {
-        let (leaf, index) = from.map_or((0, 0), |from| sorted.seek(slab, from, 0));
+        let (leaf, index) = from.map_or((0, 0), |from| sorted.seek(slab, from, None));
         let (first, later) = sorted.leaves()[leaf..].split_first()?;
         let entries = Some(&first[index..]).filter(|it| !it.is_empty())?;
         Some(List { group, slab, by: &sorted.by, entries, later, is_main, place: OnceLock::new() })
@@ -107,11 +107,11 @@ impl<'a> Merge<'a> {
         self.0.peek().map(|it| &*it.0)
     }
 
-    /// Passes over the least row, and over those after it in its list that are not wanted. Returns how many that was.
+    /// Has that list [skip](List::skip) some rows, and returns how many.
     #[inline]
-    pub fn advance(&mut self, is_wanted: impl Fn(RowId) -> bool) -> usize {
+    pub fn advance(&mut self, skip: impl FnOnce(&mut List<'a>) -> Option<usize>) -> usize {
         let mut first = self.0.peek_mut().expect("there is a least row");
-        first.0.skip(1, is_wanted).unwrap_or_else(|| PeekMut::pop(first).0.entries.len())
+        skip(&mut first.0).unwrap_or_else(|| PeekMut::pop(first).0.entries.len())
     }
 }
 
@@ -146,7 +146,7 @@ pub(crate) async fn sort(
     }
     while let Some(entry) = merge.first().map(List::first) {
         leaf.push(entry);
-        merge.advance(|_| true);
+        merge.advance(|list| list.skip(1, |_| true));
         if leaf.len() == LEAF_ROWS {
             sorted.push_leaf(&std::mem::take(&mut leaf));
             steps.spend(LEAF_ROWS * work).await;

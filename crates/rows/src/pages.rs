@@ -31,8 +31,10 @@ impl Filling<'_> {
         self.bytes > self.read.limit_bytes
     }
 
+    #[inline]
     fn push(&mut self, item: Item) {
-        self.bytes += item.old.iter().chain(&item.new).map(|row| row.encoded().len()).sum::<usize>();
+        let bytes = |row: &Option<Row>| row.as_ref().map_or(0, |row| row.encoded().len());
+        self.bytes += bytes(&item.old) + bytes(&item.new);
         self.page.items.push(item);
     }
 
@@ -71,11 +73,10 @@ enum Found {
 
 impl Scan<'_> {
     fn add(&mut self, group: u32, from: Option<&Place>) {
-        self.views[(group - self.first) as usize]
-            .lists(group, from, self.sieve)
-            .for_each(|list| self.merge.add(list));
+        self.views[(group - self.first) as usize].add_to(&mut self.merge, group, from, self.sieve);
     }
 
+    #[inline]
     fn next(&mut self, steps: &mut Steps<'_>) -> Found {
         while let Some(list) =
             self.merge.first().filter(|it| self.end.as_ref().is_none_or(|end| it.compare_to(end).is_lt()))
@@ -85,12 +86,12 @@ impl Scan<'_> {
             }
             let (group, view, before) =
                 (list.group, &self.views[(list.group - self.first) as usize], self.filter_steps);
-            let row = (!view.hides(list))
-                .then(|| list.row())
-                .filter(|row| self.sieve.passes(row, &mut self.filter_steps));
-            let passed = self.merge.advance(view.may_pass(self.sieve, list.is_main));
+            let row = list.row();
+            let is_found =
+                !(list.is_main && view.hides(&row)) && self.sieve.passes(&row, &mut self.filter_steps);
+            let passed = self.merge.advance(|list| view.skip(list, 1, self.sieve));
             _ = steps.is_due(2 + passed / 32 + (self.filter_steps - before) / 16);
-            if let Some(row) = row {
+            if is_found {
                 return Found::Row(group, row);
             }
         }

@@ -70,14 +70,11 @@ pub(crate) struct Slab {
 
 impl Slab {
     /// A slab that shares the rows' memory, for one read. It is never changed or weighed.
-    pub fn borrowing(rows: &[Row]) -> Slab {
+    pub fn borrowing(rows: Vec<Row>) -> Slab {
+        let (end, mut rows) = (rows.len() as RowId, rows.into_iter());
         let block =
-            |rows: &[Row]| Block { wide: (0..).zip(rows.iter().cloned()).collect(), ..Block::default() };
-        Slab {
-            blocks: rows.chunks(BLOCK_ROWS).map(block).collect(),
-            end: rows.len() as RowId,
-            ..Slab::default()
-        }
+            |_| Block { wide: (0..).zip(rows.by_ref().take(BLOCK_ROWS)).collect(), ..Block::default() };
+        Slab { blocks: (0..end).step_by(BLOCK_ROWS).map(block).collect(), end, ..Slab::default() }
     }
 
     /// Adds a block of rows, and returns their numbers. All the earlier blocks must be full.

@@ -3,6 +3,7 @@
 //! An entry has only the first eight bytes of its row's key. Those decide most comparisons, and the whole key is made from
 //! the row for the others. So an order takes twelve bytes for each row, whatever its columns are.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -129,9 +130,10 @@ impl Sorted {
 
     /// The leaf, and the index in it, of the first entry that is not before this place and number. After the last entry,
     /// that is the end of the last leaf.
-    pub fn seek(&self, slab: &Slab, place: &Place, id: RowId) -> (usize, usize) {
+    pub fn seek(&self, slab: &Slab, place: &Place, id: Option<RowId>) -> (usize, usize) {
         let is_before = |entry: &Entry| match entry.prefix() == place.prefix {
-            true => (&Place::of_entry(*entry, &self.by, slab), entry.id) < (place, id),
+            true if Some(entry.id) == id => false,
+            true => (&Place::of_entry(*entry, &self.by, slab), Some(entry.id)) < (place, id),
             false => entry.prefix() < place.prefix,
         };
         let Some((_, earlier)) = self.leaves.split_last() else { return (0, 0) };
@@ -140,7 +142,7 @@ impl Sorted {
     }
 
     pub fn find(&self, slab: &Slab, place: &Place) -> Option<RowId> {
-        let (leaf, index) = self.seek(slab, place, 0);
+        let (leaf, index) = self.seek(slab, place, None);
         let entry = *self.leaves.get(leaf)?.get(index)?;
         (entry.prefix() == place.prefix && Place::of_entry(entry, &self.by, slab) == *place)
             .then_some(entry.id)
@@ -149,31 +151,32 @@ impl Sorted {
     /// Moves a row from its old place to its new one, before the slab has the change. After `None`, the list is useless.
     pub fn replace(&mut self, slab: &Slab, id: RowId, [old, new]: [Option<&Row>; 2]) -> Option<()> {
         if let Some(old) = old {
-            let (leaf, index) = self.seek(slab, &self.by.place(old)?, id);
-            let entries = self.leaves.get(leaf).filter(|it| it.get(index).is_some_and(|it| it.id == id))?;
-            self.put(leaf, [&entries[..index], &entries[index + 1..]].concat());
-            self.len -= 1;
+            let (leaf, index) = self.seek(slab, &self.by.place(old)?, Some(id));
+            self.leaves.get(leaf)?.get(index).filter(|entry| entry.id == id)?;
+            self.splice(leaf, index..index + 1, None);
         }
         if let Some(new) = new {
             let place = self.by.place(new)?;
-            let ((leaf, index), entry) = (self.seek(slab, &place, id), [Entry::new(place.prefix, id)]);
-            match self.leaves.get(leaf) {
-                Some(entries) => self.put(leaf, [&entries[..index], &entry, &entries[index..]].concat()),
-                None => self.leaves.push(entry.into()),
+            let ((leaf, index), entry) = (self.seek(slab, &place, Some(id)), Entry::new(place.prefix, id));
+            match self.leaves.is_empty() {
+                true => self.push_leaf(&[entry]),
+                false => self.splice(leaf, index..index, Some(entry)),
             }
-            self.len += 1;
         }
         Some(())
     }
 
-    fn put(&mut self, leaf: usize, entries: Vec<Entry>) {
-        if entries.is_empty() {
+    fn splice(&mut self, leaf: usize, gone: Range<usize>, added: Option<Entry>) {
+        let old = &self.leaves[leaf];
+        let new = [&old[..gone.start], added.as_slice(), &old[gone.end..]].concat();
+        self.len = self.len + new.len() - old.len();
+        if new.is_empty() {
             self.leaves.remove(leaf);
-        } else if entries.len() < 2 * LEAF_ROWS {
-            self.leaves[leaf] = entries.into();
+        } else if new.len() < 2 * LEAF_ROWS {
+            self.leaves[leaf] = new.into();
         } else {
-            self.leaves[leaf] = entries[..LEAF_ROWS].into();
-            self.leaves.insert(leaf + 1, entries[LEAF_ROWS..].into());
+            self.leaves[leaf] = new[..LEAF_ROWS].into();
+            self.leaves.insert(leaf + 1, new[LEAF_ROWS..].into());
         }
     }
 

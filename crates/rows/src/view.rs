@@ -7,16 +7,16 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use sv_model::{Order, Position, Priority, planted};
+use sv_model::{Key, Order, Position, Priority, Row, Table, planted};
 use sv_ports::Read;
 use tokio::time::Instant;
 
 use crate::group::{Cached, Logged, MOST_PENDING};
 use crate::memory::{Demand, Memory};
-use crate::merge::{List, sort};
+use crate::merge::{List, Merge, sort};
 use crate::rows::{Base, Index, Need, Rows, hash};
 use crate::sieve::{MOST_LISTS, Sieve};
-use crate::slab::{RowId, Slab};
+use crate::slab::Slab;
 use crate::sorted::{By, Entry, Place, Sorted};
 use crate::steps::Steps;
 use crate::underway::{Doing, Underway};
@@ -43,12 +43,19 @@ pub(crate) struct View {
     base: Arc<Base>,
     /// Without one, the base's own order is the wanted one.
     sorted: Option<Arc<Sorted>>,
-    /// The hashes for each of the sieve's lists, where the group has them.
-    hashes: SmallVec<[Option<Arc<Vec<u8>>>; MOST_LISTS]>,
-    /// Those of the base's rows that are otherwise at the read's position, in ascending order.
-    hidden: Vec<RowId>,
-    /// The rows that are there in their place.
-    others: Option<Box<(Slab, Sorted)>>,
+    /// The hashes that the group has for the sieve's lists, each with the index of its list.
+    hashes: SmallVec<[(Arc<Vec<u8>>, usize); MOST_LISTS]>,
+    correction: Option<Box<Correction>>,
+}
+
+/// How the rows at the read's position differ from the base.
+struct Correction {
+    table: Arc<Table>,
+    /// The primary keys of the rows that differ.
+    hidden: HashSet<Key, FixedState>,
+    /// Those of them that are there at that position.
+    slab: Slab,
+    sorted: Sorted,
 }
 
 /// What a reader is to do after a look at the group.
@@ -89,7 +96,7 @@ impl Question<'_> {
             steps.spend(2 * keys.len()).await;
         }
         if !changes.is_empty() {
-            Box::pin(self.correct(cached, &mut view, (changes, are_undone), steps)).await?;
+            view.correction = Some(Box::pin(self.correction(cached, changes, are_undone, steps)).await?);
         }
         Some(view)
     }
@@ -110,21 +117,21 @@ impl Question<'_> {
         let rows = state.rows.as_mut()?;
         let (mut sorted, mut hashes) = (None, SmallVec::new());
         if self.sieve.keys(cached.arranged.table.id, rows.len()).is_none() {
-            let lists = self.sieve.lists.iter().map(|(slot, _)| Need::Hashes(*slot));
-            for need in self.order.map(Need::Order).into_iter().chain(lists) {
+            let lists = self.sieve.lists.iter().map(|(slot, _)| Need::Hashes(*slot)).enumerate();
+            for (list, need) in self.order.map(|order| (0, Need::Order(order))).into_iter().chain(lists) {
                 match rows.index(need, self.now) {
                     Some(Index::Order(found)) => sorted = Some(found.clone()),
-                    Some(Index::Hashes(_, found)) => hashes.push(Some(found.clone())),
+                    Some(Index::Hashes(_, found)) => hashes.push((found.clone(), list)),
                     Some(Index::Unsortable(_)) => return None,
                     None => match (self.begin_index(need, rows, &mut state.indexing), need) {
                         (Some(next), _) => return Some(next),
                         (None, Need::Order(_)) => return None,
-                        (None, Need::Hashes(_)) => hashes.push(None),
+                        (None, Need::Hashes(_)) => {}
                     },
                 }
             }
         }
-        let view = View { base: rows.base.clone(), sorted, hashes, hidden: Vec::new(), others: None };
+        let view = View { base: rows.base.clone(), sorted, hashes, correction: None };
         let are_undone = count < state.applied;
         let between = state.changes.range(count.min(state.applied)..count.max(state.applied));
         (between.len() <= MOST_AT_ONCE).then_some(())?;
@@ -179,73 +186,66 @@ impl Question<'_> {
         Some(())
     }
 
-    /// Hides the rows that the changes touch, and adds them as they are at the read's position.
-    async fn correct(
+    async fn correction(
         &self,
         cached: &Cached,
-        view: &mut View,
-        (changes, are_undone): (Vec<Logged>, bool),
+        changes: Vec<Logged>,
+        are_undone: bool,
         steps: &mut Steps<'_>,
-    ) -> Option<()> {
-        let (mut seen, mut others) =
-            (HashSet::with_capacity_and_hasher(changes.len(), FixedState::default()), Vec::new());
-        let (Base { slab, by_primary_key }, mut filter_steps) = (&*view.base, 0);
-        for Logged { rows, are_inside: [was_inside, is_inside], .. } in changes {
-            let key = cached.arranged.table.primary_key_of(&rows.either());
-            if seen.insert(key.clone()) {
-                view.hidden.extend(by_primary_key.find(slab, &Place::of_primary_key(key)));
-                let row = if are_undone {
-                    rows.old().filter(|_| was_inside)
-                } else {
-                    rows.new_row().filter(|_| is_inside)
-                };
-                others.extend(row.filter(|row| self.sieve.passes(row, &mut filter_steps)));
+    ) -> Option<Box<Correction>> {
+        let mut hidden = HashSet::with_capacity_and_hasher(changes.len(), FixedState::default());
+        let (table, mut rows, mut filter_steps) = (cached.arranged.table.clone(), Vec::new(), 0);
+        for Logged { rows: changed, are_inside, .. } in changes {
+            // Both rows of a change have its primary key.
+            let row = are_undone.then(|| changed.old()).flatten().unwrap_or_else(|| changed.either());
+            if hidden.insert(table.primary_key_of(&row))
+                && are_inside[usize::from(!are_undone)]
+                && self.sieve.passes(&row, &mut filter_steps)
+            {
+                rows.push(row);
             }
-            steps.spend(8).await;
+            steps.spend(4).await;
         }
-        view.hidden.sort_unstable();
-        let slab = Slab::borrowing(&others);
+        let slab = Slab::borrowing(rows);
         let sorted = sort(self.by(cached), &slab, 0..slab.end(), steps).await?;
-        view.others = Some(Box::new((slab, sorted)));
-        Some(())
+        Some(Box::new(Correction { table, hidden, slab, sorted }))
     }
 }
 
 impl View {
     pub fn is_empty(&self) -> bool {
-        self.base.slab.len() == 0 && self.hidden.is_empty() && self.others.is_none()
+        self.base.slab.len() == 0 && self.correction.is_none()
     }
 
-    /// Its rows from a place on, apart from some that the sieve rejects.
-    pub fn lists<'a>(
-        &'a self,
-        group: u32,
-        from: Option<&Place>,
-        sieve: &Sieve<'_>,
-    ) -> impl Iterator<Item = List<'a>> + use<'a> {
+    /// Adds its rows from a place on, apart from some that the sieve rejects.
+    pub fn add_to<'a>(&'a self, merge: &mut Merge<'a>, group: u32, from: Option<&Place>, sieve: &Sieve<'_>) {
         let sorted = self.sorted.as_deref().unwrap_or(&self.base.by_primary_key);
-        let main = List::new(group, (&self.base.slab, sorted), from, true);
-        let main = main.and_then(|mut list| list.skip(0, self.may_pass(sieve, true)).map(|_| list));
-        main.into_iter().chain(
-            self.others.as_deref().and_then(|(slab, sorted)| List::new(group, (slab, sorted), from, false)),
-        )
-    }
-
-    /// Tells by its number whether a row of one of its lists may pass the sieve.
-    #[inline]
-    pub fn may_pass<'a>(&'a self, sieve: &'a Sieve<'_>, is_main: bool) -> impl Fn(RowId) -> bool + 'a {
-        let mut known = self.hashes.iter().zip(&sieve.lists).filter(|_| is_main);
-        let tests: [_; MOST_LISTS] =
-            std::array::from_fn(|_| known.find_map(|(hashes, list)| Some((&hashes.as_ref()?[..], &*list.1))));
-        move |id| {
-            tests
-                .iter()
-                .all(|test| test.is_none_or(|(hashes, passes)| passes[usize::from(hashes[id as usize])]))
+        if let Some(mut list) = List::new(group, (&self.base.slab, sorted), from, true)
+            && self.skip(&mut list, 0, sieve).is_some()
+        {
+            merge.add(list);
         }
+        let others =
+            self.correction.as_ref().and_then(|it| List::new(group, (&it.slab, &it.sorted), from, false));
+        others.into_iter().for_each(|list| merge.add(list));
     }
 
-    /// Whether the list's first row is not there at the read's position.
-    pub fn hides(&self, list: &List<'_>) -> bool {
-        list.is_main && self.hidden.binary_search(&list.first().id).is_ok()
+    /// [Passes over](List::skip) so many rows of one of its lists, and then over those whose hashes the sieve rejects.
+    #[inline]
+    pub fn skip(&self, list: &mut List<'_>, rows: usize, sieve: &Sieve<'_>) -> Option<usize> {
+        let Some((first, others)) = self.hashes.split_first().filter(|_| list.is_main) else {
+            return list.skip(rows, |_| true);
+        };
+        let (hashes, passes) = (&first.0[..], &*sieve.lists[first.1].1);
+        list.skip(rows, |id| {
+            passes[usize::from(hashes[id as usize])]
+                && others.iter().all(|(hashes, list)| sieve.lists[*list].1[usize::from(hashes[id as usize])])
+        })
+    }
+
+    /// Whether a row of the base is otherwise at the read's position.
+    #[inline]
+    pub fn hides(&self, row: &Row) -> bool {
+        self.correction.as_ref().is_some_and(|it| it.hidden.contains(&it.table.primary_key_of(row)))
     }
 }
