@@ -111,6 +111,8 @@ pub fn filter(lists: &[(Slot, Vec<u64>)]) -> Option<Arc<Filter>> {
     Filter::of(tests, &[], &params).map(Arc::new)
 }
 
+type Version = (Position, Option<Row>);
+
 /// All that has happened in one history of the source.
 #[derive(Clone, Default)]
 pub struct Timeline {
@@ -118,7 +120,7 @@ pub struct Timeline {
     pub migrated_at: Position,
     pub newest: Position,
     pub rows: BTreeMap<Key, Row>,
-    versions: BTreeMap<Group, BTreeMap<Key, Vec<(Position, Option<Row>)>>>,
+    versions: BTreeMap<Group, BTreeMap<Key, Vec<Version>>>,
     changes: BTreeMap<Group, Vec<(Key, Item)>>,
 }
 

@@ -90,8 +90,8 @@ impl Overload {
     }
 
     fn serve_config(self) -> sv_serve::Config {
-        let mut config = sv_serve::Config::default();
-        config.cached_row_bytes = if self.has_row_cache { (1 << 30) / SCALE } else { 0 };
+        let cached_row_bytes = if self.has_row_cache { (1 << 30) / SCALE } else { 0 };
+        let mut config = sv_serve::Config { cached_row_bytes, ..Default::default() };
         config.page_bytes /= SCALE;
         config.buffer_bytes = if self.bounds_memory { config.buffer_bytes / SCALE } else { 1 << 40 };
         config.lease *= if self.bounds_time { 1 } else { 100 };
