@@ -45,7 +45,7 @@ const _: () = assert!(size_of::<Event>() <= 16);
 
 impl Event {
     /// An event for the outer relation, which has a row once or not at all.
-    pub(crate) fn of_row(operation: Operation, candidate: &Arc<Candidate>) -> Event {
+    pub fn of_row(operation: Operation, candidate: &Arc<Candidate>) -> Event {
         let weight = match operation {
             Operation::Insert => 1,
             Operation::Update => 0,
@@ -79,7 +79,7 @@ impl Event {
     }
 
     /// Sorts events into the order of the stream, and keeps each once.
-    pub(crate) fn put_in_order(events: &mut Vec<Event>) {
+    pub fn put_in_order(events: &mut Vec<Event>) {
         events.sort_by(|a, b| a.candidate.order().cmp(&b.candidate.order()));
         events.dedup_by(|a, b| a.candidate.order() == b.candidate.order());
     }
@@ -141,8 +141,8 @@ pub struct Candidate {
     pub after: Option<Row>,
     encoded: Encodings,
     /// A row that is in several groups of the plan's access paths has a candidate for each.
-    pub(crate) group: Group,
-    pub(crate) primary_key: Key,
+    pub group: Group,
+    pub primary_key: Key,
     pub(crate) is_moved: bool,
     pub(crate) spread: Option<Arc<Spread>>,
     /// An earlier candidate for the same change, whose rows this one shares.

@@ -105,7 +105,7 @@ mod window;
 mod worker;
 mod writer;
 
-pub use budget::prefetch;
+pub use budget::{filter_units, prefetch};
 pub use encodings::Encoding;
 pub use engine::{Engine, Unanswered};
 pub use event::{Candidate, Event, Operation, Relation};
@@ -115,6 +115,7 @@ pub use interface::{
     Reason, Statistics,
 };
 pub use progress::Progress;
+pub use subscriptions::{identity, plan_ending};
 pub use threads::{OneThread, Share, Threads, run_each};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};
 pub use turns::Turns;

@@ -48,6 +48,10 @@ impl Row {
         &self.0
     }
 
+    pub fn into_encoded(self) -> Bytes {
+        self.0
+    }
+
     pub fn cells(&self) -> Cells<'_> {
         Cells(&self.0)
     }

@@ -29,6 +29,7 @@ mod planner;
 mod query;
 mod relations;
 mod scans;
+mod scope;
 mod screen;
 mod targets;
 

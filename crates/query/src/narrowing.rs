@@ -88,7 +88,11 @@ impl Select {
     /// The simplest conditions of the client's filter, for whoever reads the rows to test first. There are none unless
     /// the shape admits every row that is read, since the time that a read takes would tell about the others.
     pub fn narrowing_filter(&self, params: &Params) -> Option<Filter> {
-        let filter = among(conjuncts(&self.varying)).filter(|_| !self.reaches_hidden_rows);
+        (!self.reaches_hidden_rows).then(|| self.simplest_narrowing(params))?
+    }
+
+    pub(crate) fn simplest_narrowing(&self, params: &Params) -> Option<Filter> {
+        let filter = among(conjuncts(&self.varying));
         let simple = filter.into_iter().flat_map(conjuncts).filter(|it| is_simple(it));
         Filter::of(simple.take(MOST_SIMPLE).cloned(), &self.reads, params)
     }

@@ -1,0 +1,81 @@
+//! What one transaction did to a lens's result, found by reading the result just before it and at it.
+//!
+//! That costs the same however large the transaction is. So a grant of half a million rows costs a window two reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use sv_engine::{Candidate, Event, Operation};
+use sv_model::{Cursor, Group, Key, Position, Row, Xid};
+
+use crate::changes::Memory;
+use crate::fit::Lens;
+use crate::source::Source;
+
+/// Each row as the result had it before a transaction and has it after, with the group under which it is sent.
+#[derive(Default)]
+pub(crate) struct Difference(BTreeMap<Key, [Option<(Group, Row)>; 2]>);
+
+pub(crate) const BEFORE: usize = 0;
+pub(crate) const AFTER: usize = 1;
+
+impl Difference {
+    pub fn set(&mut self, side: usize, Cursor { group, primary_key, .. }: Cursor, row: Row) {
+        self.0.entry(primary_key).or_default()[side] = Some((group, row));
+    }
+
+    /// Notes that a row is not in the result afterwards. Unless the transaction has written it, it was there before.
+    pub fn push_out(&mut self, Cursor { group, primary_key, .. }: Cursor, row: Row) {
+        self.0.entry(primary_key).and_modify(|sides| sides[AFTER] = None).or_insert([Some((group, row)), None]);
+    }
+
+    /// Adds the events, in the order of the stream.
+    pub fn write(self, lens: &Lens, (position, xid): (Position, Xid), out: &mut Vec<Event>) {
+        let first = out.len();
+        for (primary_key, [before, after]) in self.0 {
+            let Some(group) = after.as_ref().or(before.as_ref()).map(|(group, _)| group.clone()) else { continue };
+            let [before, after] = [before, after].map(|side| side.map(|(_, row)| row));
+            if let Some(operation) = lens.operation(before.as_ref(), after.as_ref()) {
+                let candidate = Candidate::changed(Cursor { position, group, primary_key }, xid, before, after);
+                out.push(Event::of_row(operation, &Arc::new(candidate)));
+            }
+        }
+        out[first..].sort_by(|one, other| one.candidate.group.cmp(&other.candidate.group));
+    }
+}
+
+impl Lens {
+    /// What a client is told of a row, given each version of it that is in the result.
+    pub(crate) fn operation(&self, before: Option<&Row>, after: Option<&Row>) -> Option<Operation> {
+        match (before, after) {
+            (Some(old), Some(new)) if old.agrees_with(new, self.plan.columns.iter().copied()) => None,
+            (Some(_), Some(_)) => Some(Operation::Update),
+            (None, Some(_)) => Some(Operation::Insert),
+            (Some(_), None) => Some(Operation::Delete),
+            (None, None) => None,
+        }
+    }
+
+    /// The events of a transaction, without those of its scope. It gives up unless both results are less than a page.
+    pub async fn cross<S: Source>(
+        &self,
+        source: &S,
+        (position, xid): (Position, Xid),
+        memory: &mut Memory,
+    ) -> Result<Vec<Event>, S::Error> {
+        let (mut difference, mut events) = (Difference::default(), Vec::new());
+        for (side, at) in [(BEFORE, position.before()), (AFTER, position)] {
+            if self.plan.window.is_some() {
+                let rows = self.window_at(source, at).await?;
+                memory.keep(self.window_of(&rows)?, self);
+                rows.into_iter().for_each(|row| difference.set(side, self.window_cursor(at, &row), row));
+            } else {
+                let rows = self.all_rows(source, &self.reach(source, at).await?).await?;
+                rows.into_iter().for_each(|(place, row)| difference.set(side, place, row));
+            }
+        }
+        source.fuel().spend(8 * difference.0.len()).await;
+        difference.write(self, (position, xid), &mut events);
+        Ok(events)
+    }
+}

@@ -1,0 +1,111 @@
+//! How a query's own access paths relate to its scope's. They decide the order of its rows, and where it is cheapest to read.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use sv_engine::filter_units;
+use sv_model::{ArrangementId, Group, Key, Row};
+use sv_query::{AccessPath, Index, Keys, Params, Plan};
+
+use crate::source::GivesUp;
+
+/// The work of testing one row, besides the steps of a costly filter.
+const ROW_WORK: usize = 4;
+
+/// A narrowed query that is bound to the plan of its scope.
+pub struct Lens {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) params: Params,
+    pub(crate) scope: Arc<Plan>,
+    pub(crate) home: Home,
+}
+
+/// Under which group the query sends a row. A stream is ordered by that, within a transaction or a first sync.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Home {
+    /// A window has one group, with no key.
+    Window,
+    /// Each row has at most one key in the query's only index.
+    OwnKey,
+    /// A row can be in several groups, and is sent under the same one as in the scope.
+    AsInScope,
+}
+
+impl Lens {
+    /// It reads nothing. The plans must be those of a shape that [narrows by row](sv_query::Shape::narrows_by_row) and has
+    /// no relations, and of [its scope](sv_query::Shape::scope), under one catalog.
+    pub fn bind(
+        (plan, params): (Arc<Plan>, Params),
+        (scope, of_scope): (Arc<Plan>, &Params),
+    ) -> Result<Lens, GivesUp> {
+        assert!(plan.relations.is_empty(), "a lens has no related rows");
+        let (own, theirs) = (&plan.outer().paths, &scope.outer().paths);
+        let is_same = |(own, theirs): (&AccessPath, &AccessPath)| {
+            own.index == theirs.index
+                && match (own.keys, theirs.keys) {
+                    (Keys::Constant(own), Keys::Constant(theirs)) => params.keys(own) == of_scope.keys(theirs),
+                    (own, theirs) => own == theirs,
+                }
+        };
+        let home = match only_index(&plan) {
+            _ if theirs.iter().any(AccessPath::is_scan) => return Err(GivesUp::Scan),
+            _ if plan.window.is_some() => Home::Window,
+            Some(index) if only_index(&scope) == Some(index) || listed_keys(&own[0]).is_some() => Home::OwnKey,
+            None if own.len() == theirs.len() && own.iter().zip(theirs).all(is_same) => Home::AsInScope,
+            _ => return Err(GivesUp::OtherPaths),
+        };
+        Ok(Lens { plan, params, scope, home })
+    }
+
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.plan
+    }
+
+    pub fn params(&self) -> &Params {
+        &self.params
+    }
+
+    /// Whether the client's filter is true of a row that the scope has admitted. It adds its cost to `work`.
+    pub(crate) fn passes(&self, row: &Row, work: &mut usize) -> Result<bool, GivesUp> {
+        let steps = Cell::new(0);
+        let passes = self.plan.narrowing_passes(row, &self.params, &steps);
+        *work += ROW_WORK + filter_units(steps.get());
+        Ok(passes?)
+    }
+
+    /// The group of a row that is in the result. It is `None` if only the scope's views can say.
+    pub(crate) fn home_of(&self, row: &Row) -> Option<Group> {
+        match self.home {
+            Home::Window => Some(window_group()),
+            Home::OwnKey => groups_in(&self.plan.outer().paths[0].index, row).next(),
+            Home::AsInScope => None,
+        }
+    }
+
+    /// The only groups that can have its rows, if its constants list them.
+    pub(crate) fn listed_groups(&self) -> Option<Vec<Group>> {
+        let [path] = &self.plan.outer().paths[..] else { return None };
+        let keys = self.params.keys(listed_keys(path).filter(|_| !path.is_scan())?);
+        Some(keys.iter().map(|key| Group { arrangement: path.index.arrangement, key: key.clone() }).collect())
+    }
+}
+
+/// The plan's index, if every row is in just one of the groups that it may read.
+pub(crate) fn only_index(plan: &Plan) -> Option<&Index> {
+    let [path] = &plan.outer().paths[..] else { return None };
+    Some(&path.index).filter(|index| !index.by.is_multivalued())
+}
+
+/// The number of a constant that has all of the path's keys.
+fn listed_keys(path: &AccessPath) -> Option<usize> {
+    if let Keys::Constant(list) = path.keys { Some(list) } else { path.only }
+}
+
+pub(crate) fn groups_in(index: &Index, row: &Row) -> impl Iterator<Item = Group> + use<> {
+    let arrangement = index.arrangement;
+    index.by.keys(row).into_iter().map(move |key| Group { arrangement, key })
+}
+
+pub(crate) fn window_group() -> Group {
+    Group { arrangement: ArrangementId(0), key: Key::default() }
+}

@@ -1,0 +1,169 @@
+//! A page of a lens's result at a position.
+
+use sv_engine::filter_units;
+use sv_model::{Cursor, Edge, Group, Position, Row};
+use sv_query::{Aggregate, Fold};
+
+use crate::changes::Memory;
+use crate::fit::{Lens, window_group};
+use crate::scan::{Reach, WORK_PER_STEP};
+use crate::source::{GivesUp, Source};
+
+/// A page of rows ends after this many of the store's pages, however few of their rows have passed. An aggregate that needs
+/// more gives up.
+const MOST_READS: usize = 8;
+
+pub struct Opened {
+    pub rows: Vec<Row>,
+    pub more: Option<Cursor>,
+}
+
+impl Lens {
+    /// The cursor is not trusted. A window leaves in `memory` what it needs to advance from the position.
+    pub async fn open<S: Source>(
+        &self,
+        source: &S,
+        (at, after): (Position, Option<Cursor>),
+        memory: &mut Memory,
+    ) -> Result<Opened, S::Error> {
+        if self.plan.window.is_some() {
+            let mut rows = self.window_at(source, at).await?;
+            memory.keep(self.window_of(&rows)?, self);
+            if let Some(after) = after {
+                let last = rows.iter().position(|row| self.plan.table.primary_key_of(row) == after.primary_key);
+                rows.drain(..last.map_or(rows.len(), |last| last + 1));
+            }
+            return Ok(Opened { rows, more: None });
+        }
+        let reach = self.reach(source, at).await?;
+        if !reach.is_in_order {
+            let mut rows = self.all_rows(source, &reach).await?;
+            rows.retain(|(place, _)| after.as_ref().is_none_or(|after| is_later(place, after)));
+            let rows = rows.into_iter().map(|(_, row)| row);
+            let Some(aggregate) = &self.plan.aggregate else { return Ok(Opened { rows: rows.collect(), more: None }) };
+            let mut fold = Fold::new(aggregate.spare);
+            add_all(source, (&mut fold, aggregate), rows).await?;
+            return Ok(folded(fold, aggregate));
+        }
+        match &self.plan.aggregate {
+            Some(aggregate) => self.fold(source, &reach, aggregate, after).await,
+            None => self.page(source, &reach, at, after).await,
+        }
+    }
+
+    async fn page<S: Source>(
+        &self,
+        source: &S,
+        reach: &Reach,
+        at: Position,
+        mut after: Option<Cursor>,
+    ) -> Result<Opened, S::Error> {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for _ in 0..MOST_READS {
+            let (found, more) = self.rows_after(source, reach, after).await?;
+            for (group, row) in found {
+                bytes += row.encoded().len();
+                let more = (bytes >= source.page_bytes()).then(|| self.cursor(at, reach.groups[group].clone(), &row));
+                rows.push(row);
+                if more.is_some() {
+                    return Ok(Opened { rows, more });
+                }
+            }
+            after = more;
+            if after.is_none() {
+                break;
+            }
+        }
+        Ok(Opened { rows, more: after })
+    }
+
+    async fn fold<S: Source>(
+        &self,
+        source: &S,
+        reach: &Reach,
+        aggregate: &Aggregate,
+        mut after: Option<Cursor>,
+    ) -> Result<Opened, S::Error> {
+        let mut fold = Fold::new(aggregate.spare);
+        for _ in 0..MOST_READS {
+            let (found, more) = self.rows_after(source, reach, after).await?;
+            add_all(source, (&mut fold, aggregate), found.into_iter().map(|(_, row)| row)).await?;
+            after = more;
+            if after.is_none() {
+                return Ok(folded(fold, aggregate));
+            }
+        }
+        Err(GivesUp::TooManyRows.into())
+    }
+
+    /// All the rows of a window, in its order.
+    pub(crate) async fn window_at<S: Source>(&self, source: &S, at: Position) -> Result<Vec<Row>, S::Error> {
+        let order = self.plan.window.as_ref().expect("it is a window");
+        let (reach, bounds) = (self.reach(source, at).await?, self.plan.outer().bounds(order, &self.params));
+        // The true place of a row with a reserved key is unknown, so finding one fails.
+        if let Some(reserved) = Edge::reserved_before(order, &bounds) {
+            self.first_rows(source, &reach, reserved, 1).await?;
+        }
+        self.first_rows(source, &reach, bounds, self.limit()).await
+    }
+
+    /// All the rows that pass the filter, in the order in which the query sends them, unless they are more than a page.
+    pub(crate) async fn all_rows<S: Source>(&self, source: &S, reach: &Reach) -> Result<Vec<(Cursor, Row)>, S::Error> {
+        let (mut rows, mut bytes, mut after) = (Vec::new(), 0, None);
+        for _ in 0..MOST_READS {
+            let (found, more) = self.rows_after(source, reach, after).await?;
+            for (group, row) in found {
+                let home = self.home_of(&row).unwrap_or_else(|| reach.groups[group].clone());
+                bytes += row.encoded().len();
+                rows.push((self.cursor(Position::default(), home, &row), row));
+            }
+            after = more;
+            if bytes >= source.page_bytes() {
+                break;
+            } else if after.is_none() {
+                rows.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+                return Ok(rows);
+            }
+        }
+        Err(GivesUp::TooManyRows.into())
+    }
+
+    pub(crate) fn cursor(&self, position: Position, group: Group, row: &Row) -> Cursor {
+        Cursor { position, group, primary_key: self.plan.table.primary_key_of(row) }
+    }
+
+    pub(crate) fn window_cursor(&self, position: Position, row: &Row) -> Cursor {
+        self.cursor(position, window_group(), row)
+    }
+
+    pub(crate) fn limit(&self) -> usize {
+        self.plan.limit(&self.params).expect("only a window has a limit")
+    }
+}
+
+fn is_later(place: &Cursor, after: &Cursor) -> bool {
+    (&place.group, &place.primary_key) > (&after.group, &after.primary_key)
+}
+
+async fn add_all<S: Source>(
+    source: &S,
+    (fold, aggregate): (&mut Fold, &Aggregate),
+    rows: impl Iterator<Item = Row> + Send,
+) -> Result<(), S::Error> {
+    let mut work = 0;
+    for row in rows {
+        work += 4 + filter_units(fold.add_row(aggregate, &row, 1).map_err(GivesUp::from)?);
+        if fold.bytes() >= source.page_bytes() {
+            return Err(GivesUp::TooManyRows.into());
+        } else if work >= WORK_PER_STEP {
+            source.fuel().spend(std::mem::take(&mut work)).await;
+        }
+    }
+    source.fuel().spend(work).await;
+    Ok(())
+}
+
+fn folded(mut fold: Fold, aggregate: &Aggregate) -> Opened {
+    fold.settle(aggregate.spare);
+    Opened { rows: fold.differences().map(|it| it.to_row()).collect(), more: None }
+}

@@ -1,0 +1,127 @@
+//! Reads the rows that pass a lens's filter at a position, one page of the store at a time.
+
+use std::sync::Arc;
+
+use sv_model::{Cursor, Edge, Group, OrderedRange, Position, Row, Want};
+use sv_query::Filter;
+
+use crate::fit::{Home, Lens, only_index};
+use crate::source::{GivesUp, Source};
+
+/// Fuel is spent whenever this much work has been done.
+pub(crate) const WORK_PER_STEP: usize = 512;
+/// A row that a client looks up is searched for in its scope's groups if they are expected to have at most this many rows.
+/// The user's other queries keep those in memory, where each new key of its own would be a read of Postgres.
+const SEARCHED_ROWS: u64 = 16_384;
+
+/// The groups that a lens reads, and what remains to be tested of their rows.
+pub(crate) struct Reach {
+    pub groups: Vec<Group>,
+    at: Position,
+    /// Whether the scope's views must be asked about each row. If not, it admits all that pass the fixed part of its filter.
+    needs_views: bool,
+    filter: Option<Arc<Filter>>,
+    /// Whether the rows of the groups come in the order in which the query sends them.
+    pub is_in_order: bool,
+}
+
+impl Lens {
+    pub(crate) async fn reach<S: Source>(&self, source: &S, at: Position) -> Result<Reach, S::Error> {
+        let (mut groups, listed) = (source.groups(at).await?, self.listed_groups());
+        let (own, theirs) = (only_index(&self.plan), only_index(&self.scope));
+        let has_same_index = own.is_some() && own == theirs;
+        let filter = self.plan.narrowing_filter_in(&self.scope, &self.params);
+        let is_searched = theirs.is_some()
+            && filter.as_ref().is_some_and(|filter| filter.lists().next().is_some())
+            && self.scope.expected_group_rows().is_some_and(|rows| rows * groups.len() as u64 <= SEARCHED_ROWS);
+        match listed.filter(|_| self.home != Home::AsInScope) {
+            Some(listed) if has_same_index => groups.retain(|group| listed.binary_search(group).is_ok()),
+            Some(groups) if !is_searched => {
+                let filter = self.plan.outer().narrowing_filter(&self.params).map(Arc::new);
+                return Ok(Reach { groups, at, needs_views: true, filter, is_in_order: true });
+            }
+            _ => {}
+        }
+        let needs_views = self.home == Home::AsInScope || self.scope.selects.iter().any(|it| !it.keyed);
+        let is_in_order = has_same_index || self.home != Home::OwnKey;
+        Ok(Reach { groups, at, needs_views, filter: filter.map(Arc::new), is_in_order })
+    }
+
+    /// The rows that the scope admits and the client's filter passes, each with the index of its group. It stops at `most`.
+    async fn sift<S: Source>(
+        &self,
+        source: &S,
+        reach: &Reach,
+        mut rows: Vec<(usize, Row)>,
+        most: usize,
+    ) -> Result<Vec<(usize, Row)>, S::Error> {
+        if reach.needs_views && !rows.is_empty() {
+            let group = |index: usize| (self.home == Home::AsInScope).then(|| reach.groups[index].clone());
+            let asked = rows.iter().map(|(index, row)| (row.clone(), group(*index))).collect();
+            let mut verdicts = source.admits(reach.at, asked).await?.into_iter();
+            rows.retain(|_| verdicts.next().expect("each row has a verdict"));
+        }
+        let (mut kept, mut work) = (Vec::with_capacity(rows.len().min(most)), 0);
+        for (index, row) in rows {
+            if kept.len() == most {
+                break;
+            } else if self.scope.outer().admits(&row) && self.passes(&row, &mut work)? {
+                kept.push((index, row));
+            }
+            work += 1;
+            if work >= WORK_PER_STEP {
+                source.fuel().spend(std::mem::take(&mut work)).await;
+            }
+        }
+        source.fuel().spend(work).await;
+        Ok(kept)
+    }
+
+    /// The rows of one page that follows a cursor, each with the index of its group, and the cursor of the next page.
+    pub(crate) async fn rows_after<S: Source>(
+        &self,
+        source: &S,
+        reach: &Reach,
+        after: Option<Cursor>,
+    ) -> Result<(Vec<(usize, Row)>, Option<Cursor>), S::Error> {
+        let first = reach.groups.partition_point(|group| after.as_ref().is_some_and(|it| *group < it.group));
+        if first == reach.groups.len() {
+            return Ok((Vec::new(), None));
+        }
+        let (want, after) = (Want::Rows { at: reach.at }, after.map(|it| Cursor { position: reach.at, ..it }));
+        let page = source.read(&reach.groups[first..], want, after, reach.filter.clone()).await?;
+        let rows = page.items.into_iter().filter_map(|item| Some((first + item.group as usize, item.new?)));
+        Ok((self.sift(source, reach, rows.collect(), usize::MAX).await?, page.more))
+    }
+
+    /// A window's first so many rows between two edges. There are fewer only if there are no more.
+    pub(crate) async fn first_rows<S: Source>(
+        &self,
+        source: &S,
+        reach: &Reach,
+        edges: [Edge; 2],
+        count: usize,
+    ) -> Result<Vec<Row>, S::Error> {
+        let order = self.plan.window.as_ref().expect("only a window has first rows");
+        let (mut range, mut found, mut bytes) = (OrderedRange::new(order.clone(), edges, count), Vec::new(), 0);
+        while found.len() < count && !reach.groups.is_empty() {
+            let want = Want::Ordered { at: reach.at, range: Arc::new(range.clone()) };
+            let page = source.read(&reach.groups, want, None, reach.filter.clone()).await?;
+            let next = page.more.as_ref().map(|_| range.after(page.last_row().expect("it ends with a row")));
+            let mut rows = Vec::from_iter(page.items.into_iter().filter_map(|item| Some((0, item.new?))));
+            // A row that is in several of the groups comes once for each.
+            rows.dedup();
+            for (_, row) in self.sift(source, reach, rows, count - found.len()).await? {
+                order.check(&row).map_err(GivesUp::from)?;
+                bytes += row.encoded().len();
+                found.push(row);
+            }
+            if bytes >= source.page_bytes() {
+                return Err(GivesUp::TooManyRows.into());
+            }
+            let Some(next) = next else { break };
+            range = next;
+        }
+        Ok(found)
+    }
+}
