@@ -137,7 +137,10 @@ impl Lens {
             Some(row) if is_in_scope => Ok::<_, GivesUp>(self.passes(row, work)?.then_some(row)),
             _ => Ok(None),
         };
-        let before = passing(&candidate.before, *operation != Operation::Insert || planted!("lens-sees-old-hidden-row"))?;
+        let before = passing(
+            &candidate.before,
+            *operation != Operation::Insert || planted!("lens-sees-old-hidden-row"),
+        )?;
         let rows = [before, passing(&candidate.after, *operation != Operation::Delete)?];
         Ok(self.operation(rows[0], rows[1]).map(|_| Passed { of_scope, rows }))
     }
@@ -165,7 +168,9 @@ impl Lens {
             let group = match self.home_of(after.or(*before)?) {
                 Some(own) => own,
                 // The scope's event is under the group of the new row, unless it is a delete too.
-                None if operation != Operation::Delete || of_scope.operation == operation => theirs.group.clone(),
+                None if operation != Operation::Delete || of_scope.operation == operation => {
+                    theirs.group.clone()
+                }
                 None if let Some(place) = supplied() => supplies.homes[place].1.clone(),
                 None => {
                     out.truncate(first);
@@ -220,10 +225,15 @@ impl Lens {
     }
 
     /// The rows of which some version is not beyond the fence.
-    fn inside<'e>(&self, fence: Option<&SortKey>, passed: &[Passed<'e>]) -> Result<Vec<Written<'e>>, GivesUp> {
+    fn inside<'e>(
+        &self,
+        fence: Option<&SortKey>,
+        passed: &[Passed<'e>],
+    ) -> Result<Vec<Written<'e>>, GivesUp> {
         let mut written = Vec::new();
         for Passed { rows, .. } in passed {
-            let [before, after] = rows.map(|row| row.map(|row| Ok((self.order().key(row)?, row))).transpose());
+            let [before, after] =
+                rows.map(|row| row.map(|row| Ok((self.order().key(row)?, row))).transpose());
             let sides = [before, after].map(|side: Result<_, GivesUp>| {
                 side.map(|side| side.filter(|(key, _)| fence.is_none_or(|fence| key <= fence)))
             });
@@ -255,7 +265,8 @@ impl Lens {
                     let groups = self.scope.outer().paths.iter().flat_map(|path| groups_in(&path.index, row));
                     places.extend(groups.map(|group| (index, group, row)));
                 }
-                let asked = places.iter().map(|(_, group, row)| ((*row).clone(), Some(group.clone()))).collect();
+                let asked =
+                    places.iter().map(|(_, group, row)| ((*row).clone(), Some(group.clone()))).collect();
                 let verdicts = source.admits(position.before(), asked).await?;
                 let homes = places.into_iter().zip(verdicts).filter(|(_, is_home)| *is_home);
                 supplies.homes = homes.map(|((index, group, _), _)| (index, group)).collect();

@@ -26,17 +26,23 @@ impl Difference {
 
     /// Notes that a row is not in the result afterwards. Unless the transaction has written it, it was there before.
     pub fn push_out(&mut self, Cursor { group, primary_key, .. }: Cursor, row: Row) {
-        self.0.entry(primary_key).and_modify(|sides| sides[AFTER] = None).or_insert([Some((group, row)), None]);
+        self.0
+            .entry(primary_key)
+            .and_modify(|sides| sides[AFTER] = None)
+            .or_insert([Some((group, row)), None]);
     }
 
     /// Adds the events, in the order of the stream.
     pub fn write(self, lens: &Lens, (position, xid): (Position, Xid), out: &mut Vec<Event>) {
         let first = out.len();
         for (primary_key, [before, after]) in self.0 {
-            let Some(group) = after.as_ref().or(before.as_ref()).map(|(group, _)| group.clone()) else { continue };
+            let Some(group) = after.as_ref().or(before.as_ref()).map(|(group, _)| group.clone()) else {
+                continue;
+            };
             let [before, after] = [before, after].map(|side| side.map(|(_, row)| row));
             if let Some(operation) = lens.operation(before.as_ref(), after.as_ref()) {
-                let candidate = Candidate::changed(Cursor { position, group, primary_key }, xid, before, after);
+                let candidate =
+                    Candidate::changed(Cursor { position, group, primary_key }, xid, before, after);
                 out.push(Event::of_row(operation, &Arc::new(candidate)));
             }
         }

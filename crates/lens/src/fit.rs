@@ -34,23 +34,23 @@ pub(crate) enum Home {
 impl Lens {
     /// It reads nothing. The plans must be those of a shape that [narrows by row](sv_query::Shape::narrows_by_row) and has
     /// no relations, and of [its scope](sv_query::Shape::scope), under one catalog.
-    pub fn bind(
-        (plan, params): (Arc<Plan>, Params),
-        (scope, of_scope): (Arc<Plan>, &Params),
-    ) -> Result<Lens, GivesUp> {
+    pub fn bind(plan: Arc<Plan>, params: Params, scope: Arc<Plan>) -> Result<Lens, GivesUp> {
         assert!(plan.relations.is_empty(), "a lens has no related rows");
         let (own, theirs) = (&plan.outer().paths, &scope.outer().paths);
+        // A client's list may leave out some of a path's constants, but none that a row which passes its filter has.
         let is_same = |(own, theirs): (&AccessPath, &AccessPath)| {
             own.index == theirs.index
                 && match (own.keys, theirs.keys) {
-                    (Keys::Constant(own), Keys::Constant(theirs)) => params.keys(own) == of_scope.keys(theirs),
+                    (Keys::Constant(_), Keys::Constant(_)) => true,
                     (own, theirs) => own == theirs,
                 }
         };
         let home = match only_index(&plan) {
             _ if theirs.iter().any(AccessPath::is_scan) => return Err(GivesUp::Scan),
             _ if plan.window.is_some() => Home::Window,
-            Some(index) if only_index(&scope) == Some(index) || listed_keys(&own[0]).is_some() => Home::OwnKey,
+            Some(index) if only_index(&scope) == Some(index) || listed_keys(&own[0]).is_some() => {
+                Home::OwnKey
+            }
             None if own.len() == theirs.len() && own.iter().zip(theirs).all(is_same) => Home::AsInScope,
             _ => return Err(GivesUp::OtherPaths),
         };

@@ -30,7 +30,8 @@ impl Lens {
             let mut rows = self.window_at(source, at).await?;
             memory.keep(self.window_of(&rows)?, self);
             if let Some(after) = after {
-                let last = rows.iter().position(|row| self.plan.table.primary_key_of(row) == after.primary_key);
+                let last =
+                    rows.iter().position(|row| self.plan.table.primary_key_of(row) == after.primary_key);
                 rows.drain(..last.map_or(rows.len(), |last| last + 1));
             }
             return Ok(Opened { rows, more: None });
@@ -40,7 +41,9 @@ impl Lens {
             let mut rows = self.all_rows(source, &reach).await?;
             rows.retain(|(place, _)| after.as_ref().is_none_or(|after| is_later(place, after)));
             let rows = rows.into_iter().map(|(_, row)| row);
-            let Some(aggregate) = &self.plan.aggregate else { return Ok(Opened { rows: rows.collect(), more: None }) };
+            let Some(aggregate) = &self.plan.aggregate else {
+                return Ok(Opened { rows: rows.collect(), more: None });
+            };
             let mut fold = Fold::new(aggregate.spare);
             add_all(source, (&mut fold, aggregate), rows).await?;
             return Ok(folded(fold, aggregate));
@@ -63,7 +66,8 @@ impl Lens {
             let (found, more) = self.rows_after(source, reach, after).await?;
             for (group, row) in found {
                 bytes += row.encoded().len();
-                let more = (bytes >= source.page_bytes()).then(|| self.cursor(at, reach.groups[group].clone(), &row));
+                let more = (bytes >= source.page_bytes())
+                    .then(|| self.cursor(at, reach.groups[group].clone(), &row));
                 rows.push(row);
                 if more.is_some() {
                     return Ok(Opened { rows, more });
@@ -108,7 +112,11 @@ impl Lens {
     }
 
     /// All the rows that pass the filter, in the order in which the query sends them, unless they are more than a page.
-    pub(crate) async fn all_rows<S: Source>(&self, source: &S, reach: &Reach) -> Result<Vec<(Cursor, Row)>, S::Error> {
+    pub(crate) async fn all_rows<S: Source>(
+        &self,
+        source: &S,
+        reach: &Reach,
+    ) -> Result<Vec<(Cursor, Row)>, S::Error> {
         let (mut rows, mut bytes, mut after) = (Vec::new(), 0, None);
         for _ in 0..MOST_READS {
             let (found, more) = self.rows_after(source, reach, after).await?;

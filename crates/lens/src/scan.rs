@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use sv_model::{Cursor, Edge, Group, OrderedRange, Position, Row, Want};
-use sv_query::Filter;
+use sv_query::{Filter, Keys};
 
 use crate::fit::{Home, Lens, only_index};
 use crate::source::{GivesUp, Source};
@@ -33,10 +33,14 @@ impl Lens {
         let filter = self.plan.narrowing_filter_in(&self.scope, &self.params);
         let is_searched = theirs.is_some()
             && filter.as_ref().is_some_and(|filter| filter.lists().next().is_some())
-            && self.scope.expected_group_rows().is_some_and(|rows| rows * groups.len() as u64 <= SEARCHED_ROWS);
+            && self
+                .scope
+                .expected_group_rows()
+                .is_some_and(|rows| rows * groups.len() as u64 <= SEARCHED_ROWS);
         match listed.filter(|_| self.home != Home::AsInScope) {
             Some(listed) if has_same_index => groups.retain(|group| listed.binary_search(group).is_ok()),
-            Some(groups) if !is_searched => {
+            // A list that only restricts a subquery's values may name groups which the client has no right to have read.
+            Some(groups) if !is_searched && matches!(self.plan.outer().paths[0].keys, Keys::Constant(_)) => {
                 let filter = self.plan.outer().narrowing_filter(&self.params).map(Arc::new);
                 return Ok(Reach { groups, at, needs_views: true, filter, is_in_order: true });
             }
@@ -88,7 +92,8 @@ impl Lens {
         if first == reach.groups.len() {
             return Ok((Vec::new(), None));
         }
-        let (want, after) = (Want::Rows { at: reach.at }, after.map(|it| Cursor { position: reach.at, ..it }));
+        let (want, after) =
+            (Want::Rows { at: reach.at }, after.map(|it| Cursor { position: reach.at, ..it }));
         let page = source.read(&reach.groups[first..], want, after, reach.filter.clone()).await?;
         let rows = page.items.into_iter().filter_map(|item| Some((first + item.group as usize, item.new?)));
         Ok((self.sift(source, reach, rows.collect(), usize::MAX).await?, page.more))
@@ -103,7 +108,8 @@ impl Lens {
         count: usize,
     ) -> Result<Vec<Row>, S::Error> {
         let order = self.plan.window.as_ref().expect("only a window has first rows");
-        let (mut range, mut found, mut bytes) = (OrderedRange::new(order.clone(), edges, count), Vec::new(), 0);
+        let (mut range, mut found, mut bytes) =
+            (OrderedRange::new(order.clone(), edges, count), Vec::new(), 0);
         while found.len() < count && !reach.groups.is_empty() {
             let want = Want::Ordered { at: reach.at, range: Arc::new(range.clone()) };
             let page = source.read(&reach.groups, want, None, reach.filter.clone()).await?;

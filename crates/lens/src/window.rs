@@ -39,7 +39,8 @@ impl Weigh for Packed {
     fn heap_bytes(&self) -> usize {
         // A key of a collated text has that text, which the last row has too.
         let last_row = || Cells::of(&self.last).last().flatten().map_or(0, <[u8]>::len);
-        self.last.len() + self.fence.as_ref().filter(|fence| fence.is_collated()).map_or(0, |_| 128 + last_row())
+        self.last.len()
+            + self.fence.as_ref().filter(|fence| fence.is_collated()).map_or(0, |_| 128 + last_row())
     }
 }
 
@@ -157,7 +158,10 @@ impl Lens {
         } else if count < limit && is_full && !planted!("lens-window-not-refilled") {
             let Some(next) = next else {
                 let row = fence_row.expect("a full window knows its last row").keep(&order.slots());
-                return Ok(Step::NeedsNext(Edge { row, columns: order.columns.len(), is_after: true }, limit - count));
+                return Ok(Step::NeedsNext(
+                    Edge { row, columns: order.columns.len(), is_after: true },
+                    limit - count,
+                ));
             };
             next.iter().for_each(|row| difference.set(AFTER, self.window_cursor(at, row), row.clone()));
             window.last.extend_from_slice(next);

@@ -53,6 +53,11 @@ impl Scheduler {
         Fuel { scheduler: self.clone(), user, priority }
     }
 
+    /// Pays for a step that cannot pause, unless the user has nothing left. The caller must then wait with [`Fuel::spend`].
+    pub fn try_spend(&self, user: u32, priority: Priority, cost: usize) -> bool {
+        self.state.lock().share((priority, user), self.allowance).pay(units(cost))
+    }
+
     /// Waits until somebody wants a turn. Only one task may call it.
     pub async fn is_wanted(&self) {
         poll_fn(|context| {
@@ -93,10 +98,8 @@ impl Scheduler {
         context: &mut Context<'_>,
     ) -> Poll<()> {
         let mut state = self.state.lock();
-        let fresh = || Share { left: self.allowance, waiting: Vec::new() };
-        let share = state.shares.entry((priority, user)).or_insert_with(fresh);
-        if share.left > 0 {
-            share.left = share.left.saturating_sub(cost);
+        let share = state.share((priority, user), self.allowance);
+        if share.pay(cost) {
             return Poll::Ready(());
         }
         let is_new = share.waiting.is_empty();
@@ -113,7 +116,17 @@ impl Scheduler {
     }
 }
 
+impl Share {
+    fn pay(&mut self, cost: isize) -> bool {
+        (self.left > 0).then(|| self.left = self.left.saturating_sub(cost)).is_some()
+    }
+}
+
 impl State {
+    fn share(&mut self, of: (Priority, u32), allowance: isize) -> &mut Share {
+        self.shares.entry(of).or_insert_with(|| Share { left: allowance, waiting: Vec::new() })
+    }
+
     fn next_in_line(&mut self) -> Option<(Priority, u32)> {
         let count = Priority::ALL.len();
         let index =

@@ -13,7 +13,9 @@ impl Shape {
     /// client has added a filter, a window or an aggregate.
     pub fn scope(&self) -> Option<Shape> {
         let columns = match (&self.columns, &self.narrowing.as_ref()?.queryable_columns) {
-            (Some(returned), Some(queryable)) if returned != queryable => Some(format!("{returned},{queryable}")),
+            (Some(returned), Some(queryable)) if returned != queryable => {
+                Some(format!("{returned},{queryable}"))
+            }
             (returned, _) => returned.clone(),
         };
         Some(Shape {
@@ -59,7 +61,12 @@ impl Plan {
 
     /// Whether the client's filter, if there is one, is true of a row that the scope has admitted. It adds the steps that
     /// this took to `steps`.
-    pub fn narrowing_passes(&self, row: &Row, params: &Params, steps: &Cell<usize>) -> Result<bool, EvalError> {
+    pub fn narrowing_passes(
+        &self,
+        row: &Row,
+        params: &Params,
+        steps: &Cell<usize>,
+    ) -> Result<bool, EvalError> {
         let views = NoSubqueries(&|taken| steps.update(|steps| steps + taken));
         self.outer().passes_narrowing(row, params, &views)
     }
@@ -77,8 +84,9 @@ impl Plan {
     /// How many rows the largest kind of its groups is expected to have. It is `None` for a derived key or a whole table.
     pub fn expected_group_rows(&self) -> Option<u64> {
         let keys = self.outer().paths.iter().map(|path| &path.index.by);
-        let mut rows =
-            keys.map(|by| (by.is_plain() && !by.is_whole_table()).then(|| estimates::rows_per_key(&self.table, by)));
+        let mut rows = keys.map(|by| {
+            (by.is_plain() && !by.is_whole_table()).then(|| estimates::rows_per_key(&self.table, by))
+        });
         rows.try_fold(0, |most, rows| Some(rows?.max(most)))
     }
 }

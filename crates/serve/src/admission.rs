@@ -1,8 +1,6 @@
 //! Decides whether a client may continue from the handle and offset that it brought, must refetch, or is
 //! refused. The HTTP layer and the simulation both answer every request through [`admit`].
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use sv_engine::Identity;
 use sv_model::{Incarnation, Position, SourceHistory, TableId};
 use sv_query::{QueryError, Shape};
@@ -211,25 +209,25 @@ pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
         let incarnation = subscription.incarnation();
         let is_new = client.received == Received::Nothing;
         let is_moved = !has_moved_back && client.handle.is_some_and(|given| given.paths != handle.paths);
-        let tried = subscription.0.shared.clone();
+        let tried = subscription.clone();
         match respond(subscription, handle).await {
             Ok(response) => return Ok(response),
-            Err(refusal @ Refusal::Invalid(_)) if is_new && tried.has_unreadable_group.load(Relaxed) => {
+            Err(refusal @ Refusal::Invalid(_)) if is_new && tried.has_unreadable_group() => {
                 let detour = detour.get_or_insert_with(|| Detour { refusal, unreadable: Vec::new() }.into());
-                detour.unreadable.push(tried.paths);
+                detour.unreadable.push(tried.paths());
             }
             // The best paths were usable when this node tried them. The client can still go on where it was.
             Err(Refusal::Invalid(_) | Refusal::Refetch("unreadable"))
-                if !is_new && is_moved && tried.has_unreadable_group.load(Relaxed) =>
+                if !is_new && is_moved && tried.has_unreadable_group() =>
             {
                 has_moved_back = true
             }
             // A 400 would stop it for good, with the rows that it has.
             Err(refusal @ Refusal::Invalid(_))
                 if let Some(position) = client.received.position()
-                    && tried.has_unreadable_group.load(Relaxed) =>
+                    && tried.has_unreadable_group() =>
             {
-                match Box::pin(Detour { refusal, unreadable: vec![tried.paths] }.find(serve, shape)).await {
+                match Box::pin(Detour { refusal, unreadable: vec![tried.paths()] }.find(serve, shape)).await {
                     // A node that has the rows in memory may move it to these paths again after every refetch.
                     Ok(other) if !has_moved_back && can_go_on(&other, handle, position) => {
                         let handle = handle.renewed(handle.incarnation, other.paths(), client.expired_handle);
@@ -273,7 +271,7 @@ impl Detour {
         loop {
             let subscription = self.subscribe(serve, shape).await?;
             match subscription.0.try_start().await {
-                Err(Refusal::Invalid(_)) if subscription.0.shared.has_unreadable_group.load(Relaxed) => {
+                Err(Refusal::Invalid(_)) if subscription.has_unreadable_group() => {
                     self.unreadable.push(subscription.paths())
                 }
                 outcome => return outcome.map(|()| subscription),

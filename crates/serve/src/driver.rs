@@ -84,10 +84,9 @@ impl Driver {
     fn new(node: Arc<Node>) -> Driver {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let rows = node.config.row_cache(node.store.clone());
         Driver {
-            log: rows.clone().hearing(node.log.follow(None)).peekable(),
-            reads: Reads::new(Arc::new(rows), node.config.lease),
+            log: node.rows.clone().hearing(node.log.follow(None)).peekable(),
+            reads: Reads::new(node.gateway.clone()),
             fetches: Fetches::new(node.store.clone(), node.config.scans.clone()),
             upkeep: Upkeep::new(node.clone()),
             node,

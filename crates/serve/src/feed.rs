@@ -2,11 +2,14 @@
 //! enough, and otherwise asks the engine for a page of catch-up. Both give the same events in the same order, so
 //! it can change from one to the other anywhere, even inside a transaction.
 
+mod narrowed;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{Event, Progress};
+use sv_lens::Memory;
 use sv_model::{Position, Witness};
 use sv_query::Plan;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -43,6 +46,15 @@ pub struct Feed {
     pages_inside: u32,
     /// A catch-up goes on even while nobody polls the feed, since other clients may be sharing it.
     catching_up: Option<Answer<CaughtUp>>,
+    /// What its lens remembers at `progress`. It is set exactly if the query is [narrowed](crate::narrowed).
+    memory: Option<Memory>,
+}
+
+/// Some events that follow a feed's place, and where they lead.
+struct Step {
+    events: Arc<[Event]>,
+    reached: Progress,
+    is_newest: bool,
 }
 
 /// What a caller is prepared to wait for.
@@ -63,7 +75,34 @@ impl Feed {
 
     pub(crate) fn at(client: Client, progress: Progress) -> Feed {
         let (head, (is_current, drained_at, pages_asked, catching_up)) = (client.head(), Default::default());
-        Feed { client, progress, head, is_current, drained_at, pages_asked, pages_inside: 0, catching_up }
+        let memory = client.narrowed.as_ref().map(|_| client.memory(true));
+        Feed {
+            client,
+            progress,
+            head,
+            is_current,
+            drained_at,
+            pages_asked,
+            pages_inside: 0,
+            catching_up,
+            memory,
+        }
+    }
+
+    /// See [`Subscription::follow_to_send`](crate::subscription::Subscription::follow_to_send).
+    pub(crate) fn only_to_send(mut self) -> Feed {
+        if let Some(narrowed) = &self.client.narrowed {
+            let opened = narrowed.opened.lock().take().filter(|it| Progress::Through(it.0) == self.progress);
+            self.memory = Some(opened.map_or_else(|| self.client.memory(false), |it| it.1));
+        }
+        self
+    }
+
+    /// Goes on from another subscription of the same query.
+    pub(crate) fn move_to(&mut self, client: Client, after: Position) {
+        let memory = self.memory.as_ref().map(Memory::blank);
+        *self = Feed::new(client, after);
+        self.memory = self.memory.take().map(|own| memory.unwrap_or(own));
     }
 
     /// Returns as soon as it has made any progress, until it has returned a chunk that is `current`. After that it
@@ -149,12 +188,14 @@ impl Feed {
     /// Another feed at the same place.
     pub fn fork(&self) -> Feed {
         let (client, progress) = (self.client.clone(), self.progress.clone());
-        Feed { client, progress, catching_up: None, drained_at: None, ..*self }
+        let memory = self.memory.as_ref().map(Memory::blank);
+        Feed { client, progress, catching_up: None, drained_at: None, memory, ..*self }
     }
 
     /// Goes on after a position, through which its client has been sent every event by way of a [fork](Feed::fork).
     pub fn skip_to(&mut self, position: Position) {
         self.progress = self.progress.clone().max(Progress::Through(position));
+        self.memory = self.memory.as_ref().map(Memory::blank);
     }
 
     /// Two feeds that exist at once have the same number if they read the same tail.
@@ -162,9 +203,9 @@ impl Feed {
         Arc::as_ptr(&self.client.shared).addr()
     }
 
-    /// Whether any other feed or request refers to its subscription.
+    /// Whether any other feed or request has the same stream from its tail.
     pub fn has_company(&self) -> bool {
-        self.client.shared.clients.load(Relaxed) > 1
+        self.client.narrowed.is_none() && self.client.shared.clients.load(Relaxed) > 1
     }
 
     /// Its position, if it is between transactions and is not catching up.
@@ -174,7 +215,7 @@ impl Feed {
     }
 
     pub(crate) fn plan(&self) -> &Arc<Plan> {
-        &self.client.shared.plan
+        self.client.plan()
     }
 
     pub(crate) fn progress(&self) -> &Progress {
@@ -187,7 +228,7 @@ impl Feed {
 
     pub(crate) fn is_open(&self) -> bool {
         // An ending counts as a change.
-        self.idle_lane().is_some() || self.client.shared.is_open().is_ok()
+        self.memory.is_none() && self.idle_lane().is_some() || self.client.is_open().is_ok()
     }
 
     /// Its lane, if its tail has not changed since [`Feed::take_live`] last found the end of it.
@@ -204,7 +245,7 @@ impl Feed {
 
     /// Goes as far as live delivery has come, without waiting. Returns any events and whether they are the newest, or
     /// `None` if the feed must catch up first.
-    pub(crate) fn take_live(&mut self) -> Option<(Option<Arc<[Event]>>, bool)> {
+    pub(crate) fn take_live(&mut self) -> Option<(Arc<[Event]>, bool)> {
         let shared = &self.client.shared;
         // The lane is read first, since it passes no event until that is in the tail.
         let idle = self.drained_at.as_ref().map(|(changes, lane)| (lane.frontier(), *changes));
@@ -223,21 +264,36 @@ impl Feed {
                 (Some(events), reached, is_newest)
             }
         };
+        let step = self.narrow_now(Step { events: events.unwrap_or_default(), reached, is_newest });
+        if step.as_ref().is_none_or(|step| !step.is_newest) {
+            self.drained_at = None;
+        }
+        let Step { events, reached, is_newest } = step?;
         (self.is_current, self.progress) = (is_newest && reached.complete() >= self.head, reached);
         Some((events, is_newest))
     }
 
+    /// Whether [`Feed::take_live`] has stopped only for its lens to read or to wait for a turn.
+    pub(crate) fn is_narrowing_live_changes(&self) -> bool {
+        self.memory.is_some() && self.is_current && !self.is_behind_tail()
+    }
+
     /// A page of catch-up, with the feed that goes on after it in place of this one.
-    pub(crate) fn next_page(&self) -> impl Future<Output = (Feed, Result<Chunk, Refusal>)> + use<> {
-        let mut feed = self.fork();
+    pub(crate) fn next_page(&mut self) -> impl Future<Output = (Feed, Result<Chunk, Refusal>)> + use<> {
+        let mut feed = Feed { memory: self.memory.take(), ..self.fork() };
         async move {
+            if feed.memory.is_some() {
+                let chunk = feed.advance(Until::Nothing).await;
+                feed.is_current &= feed.progress.complete() >= feed.head;
+                return (feed, chunk);
+            }
             // The rest of a transaction could be a whole team's rows, and the channel's other shapes are waiting.
             if feed.is_deep_in_transaction() && feed.client.may_sum_again()
                 || feed.progress.is_before_large_move() && Box::pin(feed.client.sums_quickly()).await
             {
                 return (feed, Err(Refusal::Refetch("too_far_behind")));
             }
-            let mut page = feed.catch_up().await;
+            let mut page = feed.catch_up().await.map(|step| feed.pass(step));
             if feed.is_inside_transaction()
                 && feed.pages_asked.is_power_of_two()
                 && page
@@ -251,12 +307,26 @@ impl Feed {
         }
     }
 
-    async fn advance(&mut self, until: Until) -> Result<Chunk, Refusal> {
+    async fn advance(&mut self, mut until: Until) -> Result<Chunk, Refusal> {
+        loop {
+            let step = self.find(until).await;
+            let Some(narrowed) = self.client.narrowed.clone() else { return Ok(self.pass(step?)) };
+            match Box::pin(self.narrow(narrowed, step)).await?.map(|step| self.pass(step)) {
+                Some(chunk) if until == Until::News && chunk.current && chunk.events.is_empty() => {}
+                Some(chunk) => return Ok(chunk),
+                None if until == Until::News => until = Until::Progress,
+                None => {}
+            }
+        }
+    }
+
+    /// The next part of the stream in its tail, which is its scope's if the query is narrowed. The feed stays where it is.
+    async fn find(&mut self, until: Until) -> Result<Step, Refusal> {
         let Client { front, shared, .. } = &self.client;
         while self.catching_up.is_none() {
             let changed = shared.changed.notified();
             front.hearing.keeps_clients()?;
-            shared.is_open()?;
+            self.client.is_open()?;
             let found = if until == Until::News {
                 shared.tail.lock().after(&self.progress)
             } else {
@@ -267,8 +337,7 @@ impl Feed {
                     let is_current =
                         is_newest && (until != Until::Progress || reached.complete() >= self.head);
                     if is_current || reached > self.progress {
-                        drop(changed);
-                        return Ok(self.pass(events, reached, is_current));
+                        return Ok(Step { events, reached, is_newest: is_current });
                     }
                     self.await_frontier();
                     changed.await;
@@ -304,7 +373,7 @@ impl Feed {
         self.is_inside_transaction() && bytes >= LONG_TRANSACTION_BYTES
     }
 
-    async fn catch_up(&mut self) -> Result<Chunk, Refusal> {
+    async fn catch_up(&mut self) -> Result<Step, Refusal> {
         let answer = match &mut self.catching_up {
             Some(answer) => answer,
             None => {
@@ -325,7 +394,7 @@ impl Feed {
         let page = match outcome {
             // What failed may be only in the history, or in the groups that a move reads. The client has been served, and
             // a 400 would stop it for good with the rows that it has.
-            Err(Refusal::Invalid(error)) => {
+            Err(Refusal::Invalid(error)) if self.memory.is_none() => {
                 tracing::debug!(%error, "a client's changes cannot be worked out");
                 self.client.try_start().await?;
                 return Err(Refusal::Refetch("unreadable"));
@@ -336,10 +405,10 @@ impl Feed {
         let earlier_pages = if reached.begun() == self.progress.begun() { self.pages_inside } else { 0 };
         self.pages_inside = earlier_pages.saturating_add(1);
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
-        Ok(self.pass(events, reached, is_current))
+        Ok(Step { events, reached, is_newest: is_current })
     }
 
-    fn pass(&mut self, events: Arc<[Event]>, reached: Progress, current: bool) -> Chunk {
+    fn pass(&mut self, Step { events, reached, is_newest: current }: Step) -> Chunk {
         assert!(reached >= self.progress, "a feed never goes back");
         (self.progress, self.is_current) = (reached, current);
         Chunk { events, through: (!self.is_inside_transaction()).then(|| self.progress.complete()), current }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
+use sv_limits::Scheduler;
 use sv_model::{Batch, Catalog, Epoch, Mark, Position};
 use sv_ports::{Ingest, IngestError, SharedReading, Store, watch};
 use tokio::sync::Semaphore;
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::commits::Commits;
 use crate::config::Config;
+use crate::forms::Forms;
 use crate::hearing::Hearing;
 use crate::held_pages::HeldPages;
 use crate::kept_shape::Dictionaries;
@@ -80,6 +82,9 @@ pub(crate) struct Front {
     pub path_changes: Semaphore,
     pub dictionaries: Dictionaries,
     pub named_shapes: NamedShapes,
+    pub forms: Forms,
+    /// Shares the time that narrowed queries take outside the engine.
+    pub scheduler: Arc<Scheduler>,
     pub shapes_judge: std::sync::OnceLock<Arc<dyn ShapesJudge>>,
     encoders: Arc<Semaphore>,
     lanes: AtomicU64,
@@ -98,6 +103,8 @@ impl Front {
             recent: RecentFrontiers::new(config.resume_grace),
             hearing: Hearing::new(config.silence),
             witnesses: Witnesses::new(store.clone(), config.recent_commits),
+            scheduler: Scheduler::new(2 * config.tuning.turn.get(), 4 * config.tuning.turn.get()),
+            forms: Forms::default(),
             config,
             current_epoch,
             outboxes: Outboxes::default(),

@@ -21,6 +21,10 @@ pub struct KeptShape {
 }
 
 impl KeptShape {
+    pub(crate) fn bytes(&self) -> usize {
+        self.compressed.len()
+    }
+
     pub fn shape(&self) -> Shape {
         let encoded = decompress_size_prepended_with_dict(&self.compressed, &self.dictionary);
         postcard::from_bytes(&encoded.expect("this node compressed it")).expect("this node encoded it")

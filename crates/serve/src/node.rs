@@ -8,12 +8,14 @@ use parking_lot::{Mutex, RwLock};
 use sv_engine::TICK;
 use sv_model::{Catalog, ColumnId, Epoch};
 use sv_ports::Log;
+use sv_rows::RowCache;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
 use crate::front::Front;
 use crate::lag::Lag;
+use crate::reads::Gateway;
 use crate::refusal::Refusal;
 use crate::requests::Inbox;
 use crate::shared::Requests;
@@ -35,6 +37,10 @@ pub(crate) struct Node {
     /// The last measurement, and when it was made. It has a lock of its own, since it is needed while the engine's is held.
     pub lag: Mutex<(Instant, Lag)>,
     pub column_leases: ColumnLeases,
+    /// The driver gives it the log.
+    pub rows: RowCache,
+    /// Every read of rows goes through it, and then through that cache.
+    pub gateway: Arc<Gateway>,
 }
 
 impl std::ops::Deref for Node {
@@ -48,7 +54,10 @@ impl std::ops::Deref for Node {
 impl Node {
     pub fn new(front: Arc<Front>, log: Arc<dyn Log>) -> Node {
         let requests = Arc::<Requests>::default();
+        let rows = front.config.row_cache(front.store.clone());
         Node {
+            gateway: Gateway::new(Arc::new(rows.clone()), front.config.lease),
+            rows,
             state: RwLock::new(State::new(front.clone(), requests.clone())),
             front,
             log,

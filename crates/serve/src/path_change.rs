@@ -58,7 +58,7 @@ impl PathChange {
             && let Some(outcome) = task.now_or_never()
         {
             *stage = match outcome {
-                Ok(Ok(best)) if best.paths() != handle.paths => Stage::Ready(best),
+                Ok(Ok(best)) if !best.vouch_for(feed) => Stage::Ready(best),
                 Ok(Err(Refusal::Invalid(_))) => Stage::Impossible,
                 _ => return false,
             };

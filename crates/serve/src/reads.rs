@@ -38,7 +38,7 @@ pub(crate) struct Finished {
 
 /// The store, with a bound on the reads of each priority that it is asked at once. Reads wait their turn here,
 /// and not at a store that is trying to catch up.
-struct Gateway {
+pub(crate) struct Gateway {
     store: Arc<dyn Store>,
     lease: Duration,
     /// The second are for resumed windows' first rows. Those come one for each window, and any other read may be for a thousand
@@ -56,16 +56,7 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub fn new(store: Arc<dyn Store>, lease: Duration) -> Reads {
-        let count = |priority| match priority {
-            Priority::Move => 256,
-            Priority::Resume | Priority::FirstSync => 128,
-            Priority::Scan | Priority::Background => 16,
-        };
-        let turns = [Turns::new(count), Turns::new(count)];
-        let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
-        let large_rows = Room::new(LARGE_ROWS_BYTES);
-        let gateway = Arc::new(Gateway { store, lease, turns, large_rows, is_out_of_reach });
+    pub fn new(gateway: Arc<Gateway>) -> Reads {
         Reads { gateway, tasks: JoinSet::new(), running: Map::default() }
     }
 
@@ -160,6 +151,28 @@ fn carrying(mut page: Page, limit_bytes: usize, room: Reserved) -> Page {
 }
 
 impl Gateway {
+    pub fn new(store: Arc<dyn Store>, lease: Duration) -> Arc<Gateway> {
+        let count = |priority| match priority {
+            Priority::Move => 256,
+            Priority::Resume | Priority::FirstSync => 128,
+            Priority::Scan | Priority::Background => 16,
+        };
+        let turns = [Turns::new(count), Turns::new(count)];
+        let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
+        let large_rows = Room::new(LARGE_ROWS_BYTES);
+        Arc::new(Gateway { store, lease, turns, large_rows, is_out_of_reach })
+    }
+
+    /// A read that a lens makes. The subscription is charged for any page that there was no room for.
+    pub async fn read_for_client(&self, read: Read, payer: &Shared) -> Result<Page, StoreError> {
+        let charge = |dropped: Page| _ = payer.source_bytes.fetch_add(dropped.filled_bytes, Relaxed);
+        let limit_bytes = read.limit_bytes;
+        Ok(match self.read_within_room(read, charge).await? {
+            (page, None) => page,
+            (page, room) => carrying(page, limit_bytes, room),
+        })
+    }
+
     /// There can be any number of first syncs, each with its own copy of a row. Other readers share their reads.
     /// A page that there is no room for is given to `discard`.
     async fn read_within_room(
@@ -238,7 +251,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_first_sync_gets_no_huge_row_while_those_of_others_fill_the_room() {
-        let gateway = Reads::new(Arc::new(HugeRow), QUEUE_TIME).gateway;
+        let gateway = Gateway::new(Arc::new(HugeRow), QUEUE_TIME);
         let charged = Cell::new(0);
         let read = |priority| {
             let read = Read {

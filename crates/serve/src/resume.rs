@@ -40,7 +40,7 @@ const REOPENING_BYTES: u64 = 1 << 10;
 /// the grace period, and whose changes weigh half as much again as its result. A change has more headers than a row,
 /// so that is up to twice the bytes. Any failure gives `false`.
 pub(crate) async fn is_reopening_cheaper(client: &Client, after: Position, first: &Chunk) -> bool {
-    let (plan, missed) = (&client.shared.plan, weight_of(&first.events));
+    let (plan, missed) = (client.plan(), weight_of(&first.events));
     let first_missed = first.events.first().map(|event| event.candidate.position).or(first.through);
     if first.current && missed <= REOPENING_BYTES
         || first_missed.is_none_or(|at| !client.front.recent.is_old(at))
@@ -64,13 +64,13 @@ pub(crate) async fn is_reopening_cheaper(client: &Client, after: Position, first
 
 /// `page` is the next part of the client's stream. Any failure gives `false`, since resuming is always right.
 pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
-    let Client { front, shared, .. } = client;
+    let (front, weights) = (&client.front, client.weights());
     let Some(first_missed) = page.events.first().map(|event| event.candidate.position) else { return false };
     if page.current || !front.recent.is_old(first_missed) {
         return false;
     }
     let (head, allowance) = (client.head(), front.config.resume_bytes as u64);
-    let known = Some(*shared.rows_weight.lock()).filter(|known| !front.recent.is_old(known.at));
+    let known = Some(*weights.rows.lock()).filter(|known| !front.recent.is_old(known.at));
     // The refetch is cheaper only if the rows weigh less than this.
     let break_even = estimate(page, head).saturating_sub(allowance) / ROWS_FACTOR;
     let rows_at_least = known.map_or(0, |known| known.at_least);
@@ -78,8 +78,8 @@ pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
         return false;
     }
     // An earlier count that covers this client need only be brought up to date.
-    let counted = shared
-        .changes_weight
+    let counted = weights
+        .changes
         .lock()
         .as_deref()
         .copied()
@@ -91,7 +91,7 @@ pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
     }
     // Rows that cannot be read are taken to be too many, so that the later pages do not wait for them again.
     let rows = weigh_rows(client, head, break_even).await.unwrap_or(u64::MAX);
-    *shared.rows_weight.lock() = RowsWeight { at: head, at_least: rows };
+    *weights.rows.lock() = RowsWeight { at: head, at_least: rows };
     let after = first_missed.before();
     let (through, at_most) = page.through.map_or((after, 0), |through| (through, weight_of(&page.events)));
     rows < break_even
@@ -144,7 +144,7 @@ async fn changes_outweigh(client: &Client, mut counted: ChangesWeight, limit: u6
         (Feed::new(client.clone(), counted.through), counted.through >= client.head());
     while counted.at_most <= limit {
         if is_current {
-            *client.shared.changes_weight.lock() = Some(counted.into());
+            *client.weights().changes.lock() = Some(counted.into());
             return Some(false);
         }
         let chunk = feed.next().await.ok()?;

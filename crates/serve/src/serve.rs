@@ -19,6 +19,7 @@ use crate::front::{Front, PATIENCE};
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
 use crate::named_shapes::{ShapesJudge, WITHDRAWN};
+use crate::narrowed::{Audiences, Host, give_turns};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
@@ -48,7 +49,7 @@ pub struct Serve {
 /// What fills the tails.
 #[derive(Clone)]
 enum Source {
-    Engine(Arc<Node>, Arc<Planner>),
+    Engine(Arc<Host>),
     Edge(Arc<Edge>),
 }
 
@@ -57,13 +58,13 @@ impl Front {
         !name.is_relayed && self.shapes_judge.get().is_some_and(|judge| !judge.serves(name))
     }
 
-    fn refuse_withdrawn(&self, shape: &Shape) -> Result<(), Refusal> {
+    pub(crate) fn refuse_withdrawn(&self, shape: &Shape) -> Result<(), Refusal> {
         if shape.name.as_ref().is_some_and(|name| self.has_withdrawn(name)) { Err(WITHDRAWN) } else { Ok(()) }
     }
 
     /// Call it before a client is given the subscription. The name is set before the catalog is read, so a catalog that
     /// withdraws the shape is either seen here, or sends the client away when it is published.
-    fn note_name(&self, shared: &Shared, shape: &Shape) -> Result<(), Refusal> {
+    pub(crate) fn note_name(&self, shared: &Shared, shape: &Shape) -> Result<(), Refusal> {
         if let Some(name) = &shape.name {
             shared.named.get_or_init(|| self.named_shapes.add(name, &shared.plan));
         }
@@ -81,7 +82,9 @@ impl Serve {
         };
         let front = Arc::new(Front::new(config, Box::new(current_epoch), store, ingest));
         let node = Arc::new(Node::new(front.clone(), log));
-        let source = Source::Engine(node.clone(), Arc::new(Planner::new(node.clone())));
+        let host =
+            Host { planner: Planner::new(node.clone()), node: node.clone(), audiences: Audiences::default() };
+        let source = Source::Engine(Arc::new(host));
         Serve::around(front, source, driver::run(node))
     }
 
@@ -103,6 +106,7 @@ impl Serve {
     ) -> Serve {
         let (mut tasks, watched, returned) = (JoinSet::new(), front.clone(), front.clone());
         tasks.spawn(run);
+        tasks.spawn(give_turns(front.scheduler.clone()));
         tasks.spawn(async move {
             hearing::watch(&watched.hearing, &*watched.store, || watched.wake_all_clients()).await
         });
@@ -119,7 +123,7 @@ impl Serve {
     }
 
     fn node(&self) -> Option<&Node> {
-        if let Source::Engine(node, _) = &self.source { Some(node) } else { None }
+        if let Source::Engine(host) = &self.source { Some(&host.node) } else { None }
     }
 
     /// Fails with the reason while the node is starting, is cut off from the log, or is catching up after either.
@@ -221,8 +225,8 @@ impl Serve {
 
     pub fn status(&self) -> Status {
         let (subscriptions, view_bytes) = match &self.source {
-            Source::Engine(node, _) => {
-                let statistics = node.state.read().engine.statistics();
+            Source::Engine(host) => {
+                let statistics = host.node.state.read().engine.statistics();
                 (statistics.subscriptions, statistics.view_bytes)
             }
             Source::Edge(edge) => (edge.subscriptions(), 0),
@@ -331,6 +335,11 @@ impl Serve {
 
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
+        if let (Source::Engine(host), Some(_)) = (&self.source, &shape.narrowing)
+            && let Some(derived) = Box::pin(self.narrow(host, shape)).await?
+        {
+            return Ok(derived);
+        }
         self.find(shape, Paths::Best).await?.ok_or_else(Refusal::overtaken)
     }
 
@@ -356,17 +365,18 @@ impl Serve {
         let name = name_of(shape);
         match (&self.source, paths) {
             (Source::Edge(edge), paths) => edge.subscribe(name, shape, paths).await,
-            (Source::Engine(node, planner), Paths::Best) => {
+            (Source::Engine(host), Paths::Best) => {
+                let Host { node, planner, .. } = &**host;
                 if node.has_ended_scans.load(Relaxed) {
                     node.with_state(move |state| state.check_room_for(name)).await?;
                 }
                 planner.subscribe(name, shape, &[]).await.map(Some)
             }
-            (Source::Engine(_, planner), Paths::Except(paths)) => {
-                planner.subscribe(name, shape, &paths).await.map(Some)
+            (Source::Engine(host), Paths::Except(paths)) => {
+                host.planner.subscribe(name, shape, &paths).await.map(Some)
             }
-            (Source::Engine(_, planner), Paths::Exactly(paths)) => {
-                planner.subscribe_on(paths, name, shape).await
+            (Source::Engine(host), Paths::Exactly(paths)) => {
+                host.planner.subscribe_on(paths, name, shape).await
             }
         }
     }

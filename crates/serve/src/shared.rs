@@ -64,13 +64,19 @@ pub(crate) struct Shared {
     pub source_bytes: AtomicU64,
     /// Who pays for its ticks, as `Subscription::pay_for_ticks` has arranged.
     pub payer: Mutex<Option<sv_ports::Tab>>,
-    pub rows_weight: Mutex<RowsWeight>,
+    pub weights: Weights,
     /// It is set once a client has stayed connected.
     pub shape: OnceLock<KeptShape>,
     /// It is set by the first client of a named shape.
     pub named: OnceLock<Arc<Named>>,
-    /// It is boxed, since few subscriptions have one.
-    pub changes_weight: Mutex<Option<Box<ChangesWeight>>>,
+}
+
+/// What has been counted of a query, to see whether a [resume](crate::resume) is worth while.
+#[derive(Default)]
+pub(crate) struct Weights {
+    pub rows: Mutex<RowsWeight>,
+    /// It is boxed, since few queries have one.
+    pub changes: Mutex<Option<Box<ChangesWeight>>>,
 }
 
 /// Most subscriptions have one channel at most, and a tree's first node takes 200 bytes.
@@ -113,7 +119,7 @@ impl Shared {
         plan: Arc<Plan>,
         paths: u64,
     ) -> Shared {
-        let (chosen_at, tail, ended, changed, channels, clients, was_used, source_bytes, rows_weight) =
+        let (chosen_at, tail, ended, changed, channels, clients, was_used, source_bytes, weights) =
             Default::default();
         Shared {
             id,
@@ -138,10 +144,9 @@ impl Shared {
             was_used,
             source_bytes,
             payer: Mutex::default(),
-            rows_weight,
+            weights,
             shape: OnceLock::new(),
             named: OnceLock::new(),
-            changes_weight: Mutex::default(),
         }
     }
 
@@ -273,6 +278,12 @@ impl Wakeup {
 pub(crate) struct Listener {
     shared: Arc<Shared>,
     key: u64,
+}
+
+impl Listener {
+    pub fn is_on(&self, shared: &Arc<Shared>) -> bool {
+        Arc::ptr_eq(&self.shared, shared)
+    }
 }
 
 impl Drop for Listener {

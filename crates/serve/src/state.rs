@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Effect, Engine, Input, Map, ReadFailure, ReadId, RequestId, SubscriptionId};
+use sv_engine::{Effect, Engine, Input, Map, Progress, ReadFailure, ReadId, RequestId, SubscriptionId};
 use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Position, TableName};
 use sv_ports::{StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
@@ -65,6 +65,8 @@ pub(crate) struct State {
     /// The requests that the engine has yet to answer.
     requests: Map<RequestId, (Arc<Shared>, Asker)>,
     last_request: u64,
+    /// Those of them that are for a page of catch-up, by where it begins.
+    catch_ups: BTreeMap<(SubscriptionId, Progress), RequestId>,
     awaits: Awaits,
     /// Those of the requests that are charged for their reads.
     tabs: BTreeMap<(SubscriptionId, RequestId), Tab>,
@@ -116,6 +118,7 @@ impl State {
             inbox,
             requests,
             last_request,
+            catch_ups: BTreeMap::new(),
             awaits: Awaits::default(),
             tabs: BTreeMap::new(),
             payers: BTreeMap::new(),

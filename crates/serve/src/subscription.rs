@@ -1,7 +1,7 @@
 //! What a client can ask of a subscription. All clients of one query share the subscription.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use sv_engine::Identity;
 use sv_model::{Cursor, Incarnation, Position, SourceHistory, Witness, planted};
@@ -11,6 +11,7 @@ use sv_query::{Plan, Shape};
 use crate::client::Client;
 use crate::commits::Commits;
 use crate::feed::Feed;
+use crate::narrowed::Stop;
 use crate::refusal::Refusal;
 use crate::requests::{Request, SyncPage};
 use crate::resume;
@@ -27,16 +28,16 @@ impl Subscription {
     }
 
     pub fn plan(&self) -> &Arc<Plan> {
-        &self.0.shared.plan
+        self.0.plan()
     }
 
     pub fn identity(&self) -> Identity {
-        self.0.shared.identity
+        self.0.identity()
     }
 
     /// A hash of the access paths, which decide the order of rows in a first sync and inside a transaction.
     pub fn paths(&self) -> u64 {
-        self.0.shared.paths
+        self.0.narrowed.as_ref().map_or(self.0.shared.paths, |it| it.paths)
     }
 
     /// Whether all the arrangements that it reads have history from a position on.
@@ -45,12 +46,22 @@ impl Subscription {
     }
 
     pub(crate) fn history_start(&self) -> Option<Position> {
-        self.0.shared.history_start(&self.0.front.catalog())
+        let catalog = self.0.front.catalog();
+        match &self.0.narrowed {
+            Some(_) => catalog.start_of_all(&self.plan().arrangements()),
+            None => self.0.shared.history_start(&catalog),
+        }
     }
 
     /// The position of the revision of statistics that chose its access paths.
     pub(crate) fn chosen_at(&self) -> Position {
-        Position(self.0.shared.chosen_at.load(Ordering::Relaxed))
+        Position(
+            self.0
+                .narrowed
+                .as_ref()
+                .map_or(&self.0.shared.chosen_at, |it| &it.chosen_at)
+                .load(Ordering::Relaxed),
+        )
     }
 
     /// A client must bring this back along with any position that the subscription gives it.
@@ -77,7 +88,7 @@ impl Subscription {
     /// When the last commit up to the position was made, in microseconds since 1970, unless that has been forgotten.
     pub async fn commit_time(&self, position: Position) -> Result<Option<i64>, Refusal> {
         let commit = self.0.front.witnesses.find_commit(self.history(), position, Purpose::Compare).await?;
-        self.0.shared.is_open().map(|()| commit.map(|commit| commit.micros))
+        self.0.is_open().map(|()| commit.map(|commit| commit.micros))
     }
 
     /// [`Subscription::witness`], if that needs no read.
@@ -129,6 +140,9 @@ impl Subscription {
     /// Has the tab charged for the subscription's share of what the source reads for [its client's comparisons with the
     /// time](Plan::clients_times), until it ends or is given another tab.
     pub fn pay_for_ticks(&self, tab: &Tab) {
+        if self.0.narrowed.is_some() {
+            return;
+        }
         let former = self.0.shared.payer.lock().replace(tab.clone());
         if former.is_none_or(|former| !former.is(tab)) {
             self.0.shared.request(Request::NewPayer);
@@ -142,12 +156,13 @@ impl Subscription {
 
     /// How much the source has read for this subscription's first syncs and views with no tab, since the last call.
     pub fn take_source_bytes(&self) -> u64 {
-        self.0.shared.source_bytes.swap(0, Ordering::Relaxed)
+        let all = self.0.own_shared().into_iter().chain([&self.0.shared]);
+        all.map(|shared| shared.source_bytes.swap(0, Ordering::Relaxed)).sum()
     }
 
     /// Whether the source or a store has refused one of its reads. A filter that fails on a row is not that.
     pub fn has_unreadable_group(&self) -> bool {
-        self.0.shared.has_unreadable_group.load(Ordering::Relaxed)
+        self.0.own_shared().is_some_and(|own| own.has_unreadable_group.load(Ordering::Relaxed))
     }
 
     /// One page of the rows at a position. The order depends only on the access paths, so any node can go on
@@ -160,6 +175,16 @@ impl Subscription {
     /// Loads its views, so that what they cost can be charged. A feed would load them in a
     /// cohort, whose reads are nobody's in particular.
     pub async fn hydrate(&self) -> Result<(), Refusal> {
+        let outcome = self.hydrate_shared().await;
+        match (outcome.clone().map_err(Stop::from), &self.0.narrowed) {
+            (Err(Stop::GivesUp(reason)), Some(narrowed)) => {
+                Box::pin(Subscription(self.0.own(narrowed, reason).await?).hydrate_shared()).await
+            }
+            _ => outcome,
+        }
+    }
+
+    async fn hydrate_shared(&self) -> Result<(), Refusal> {
         self.0.reach(self.head()).await?;
         if self.is_live() {
             return Ok(());
@@ -173,17 +198,21 @@ impl Subscription {
     /// Must be called for a client that stays connected, so that a `PathChange` can plan its shape
     /// again. Other clients bring the shape with each request.
     pub fn keep_shape(&self, shape: &Shape) {
-        self.0.shared.shape.get_or_init(|| self.0.front.dictionaries.keep(self.plan().digest, shape));
+        if self.0.narrowed.is_none() {
+            self.0.shared.shape.get_or_init(|| self.0.front.dictionaries.keep(self.plan().digest, shape));
+        }
     }
 
     pub(crate) fn kept_shape(&self) -> Shape {
-        self.0.shared.shape.get().expect("the shape was kept").shape()
+        let kept = self.0.narrowed.as_ref().map(|it| &it.shape);
+        kept.or(self.0.shared.shape.get()).expect("the shape was kept").shape()
     }
 
     /// Whether clients may be moved here from former paths. Statistics are of averages, so they can choose a key whose
     /// group is too large to read. The answer is kept until a read is refused, since finding it out takes a read.
     pub(crate) async fn is_usable(&self) -> Result<bool, Refusal> {
-        let known = &self.0.shared.is_usable;
+        let of_narrowed = OnceLock::new();
+        let known = self.0.own_shared().map_or(&of_narrowed, |own| &own.is_usable);
         if self.has_unreadable_group() {
             return Ok(false);
         } else if let Some(is_usable) = known.get() {
@@ -198,7 +227,7 @@ impl Subscription {
 
     /// Whether it follows the log already, so that another client costs no read of its rows.
     pub fn is_live(&self) -> bool {
-        self.0.shared.is_open().is_ok() && self.0.shared.tail.lock().position().is_some()
+        self.0.is_live()
     }
 
     /// Makes a feed of the same shape go on from this subscription, if its tail has all that the feed lacks. The feed
@@ -210,13 +239,28 @@ impl Subscription {
                 && self.0.shared.tail.lock().reaches_back_to(feed.progress())
         };
         let Some(position) = feed.live_position().filter(can_move) else { return false };
-        *feed = self.follow(position);
+        feed.move_to(self.0.clone(), position);
         true
+    }
+
+    /// Whether a feed of the same shape reads what this one would. If so, it no longer counts as outdated.
+    pub(crate) fn vouch_for(&self, feed: &Feed) -> bool {
+        let theirs = Subscription(feed.client().clone());
+        let is_same = self.paths() == theirs.paths() && Arc::ptr_eq(&self.0.shared, &theirs.0.shared);
+        if let Some(narrowed) = theirs.0.narrowed.as_ref().filter(|_| is_same) {
+            narrowed.chosen_at.fetch_max(self.chosen_at().0, Ordering::Relaxed);
+        }
+        is_same
     }
 
     /// The changes after a position.
     pub fn follow(&self, after: Position) -> Feed {
         Feed::new(self.0.clone(), after)
+    }
+
+    /// The same for a caller that only sends the events. A delete's row may have just the columns that its message needs.
+    pub fn follow_to_send(&self, after: Position) -> Feed {
+        self.follow(after).only_to_send()
     }
 
     /// Whether a client that has been away, and is about to be sent this chunk, should start again instead.

@@ -222,6 +222,9 @@ impl TailWriter {
                 self.own.to_wake.push(former);
             }
         }
+        if front.forms.end_changed([&registry.catalog, catalog], since) {
+            self.own.to_wake.extend(registry.all().cloned());
+        }
         ended.into_iter().for_each(|(id, refusal)| self.end_in(registry, id, refusal));
         (registry.epoch, registry.catalog, registry.catalog_since) = (epoch, catalog.clone(), since);
     }

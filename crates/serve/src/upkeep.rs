@@ -51,6 +51,7 @@ impl Upkeep {
         node.has_ended_scans.store(state.has_ended_scans(), Relaxed);
         state.step(Input::Tick);
         state.publish();
+        node.scheduler.next_round(0);
         self.renew(state, now);
         state.shed_share = lag.shed_share();
         metrics::gauge!("sharedview_serve_lag_seconds").set(lag.of_node());
@@ -71,8 +72,11 @@ impl Upkeep {
         let period = self.node.config.retention / RENEWALS;
         if now - self.renewed >= if self.has_renewal_failed { period.min(RENEWAL_RETRY) } else { period } {
             (self.renewed, self.has_renewal_failed) = (now, false);
-            state.to_renew.extend(state.engine.plans().flat_map(|plan| plan.arrangements()));
-            state.columns_to_renew.extend(state.engine.plans().flat_map(|plan| plan.used_columns()));
+            let forms = self.node.forms.plans();
+            for plan in state.engine.plans().chain(forms.iter().map(|plan| &**plan)) {
+                state.to_renew.extend(plan.arrangements());
+                state.columns_to_renew.extend(plan.used_columns());
+            }
         }
         if !state.columns_to_renew.is_empty() {
             let (node, columns) = (self.node.clone(), std::mem::take(&mut state.columns_to_renew));

@@ -56,7 +56,7 @@ impl Admitted {
         offset: Position,
     ) -> Result<Self, Refusal> {
         subscription.keep_shape(shape);
-        let mut feed = subscription.follow(offset);
+        let mut feed = subscription.follow_to_send(offset);
         Ok(Admitted { handle, first: feed.next().await?, feed, earliest: offset })
     }
 
@@ -64,7 +64,7 @@ impl Admitted {
     pub fn leaping(subscription: Subscription, shape: &Shape, handle: Handle, leap: Chunk) -> Admitted {
         subscription.keep_shape(shape);
         let end = leap.through.expect("a leap is whole");
-        Admitted { handle, first: leap, feed: subscription.follow(end), earliest: end }
+        Admitted { handle, first: leap, feed: subscription.follow_to_send(end), earliest: end }
     }
 
     /// Orders a refetch if the client has been away for [`Config::resume_grace`](crate::config::Config::resume_grace), and has
@@ -109,7 +109,8 @@ impl Admitted {
         progress: Progress,
     ) -> Result<Admitted, Refusal> {
         let mut subscription = Subscription::new(self.feed.client().clone());
-        if self.handle.paths != former.paths {
+        // A lens moves by whole transactions.
+        if self.handle.paths != former.paths || subscription.0.narrowed.is_some() {
             let shape = subscription.kept_shape();
             let is_alike = |it: &Subscription| {
                 (it.identity(), it.incarnation()) == (self.handle.identity, self.handle.incarnation)
@@ -161,7 +162,8 @@ pub(super) enum Standing {
 
 enum Source<Error> {
     Admission(BoxFuture<'static, Result<Admitted, Error>>),
-    CatchUp(BoxFuture<'static, (Feed, Result<Chunk, Refusal>)>),
+    /// The flag is set if the shape is current, and its lens is only working on the latest changes.
+    CatchUp(BoxFuture<'static, (Feed, Result<Chunk, Refusal>)>, bool),
     Feed(Feed),
     /// The channel has yet to hear of it.
     Failed(Refusal),
@@ -227,8 +229,13 @@ impl<S: ChannelShape> Slot<S> {
                 self.listener = Some(feed.listen(wakeup));
                 self.keep(feed, first);
             }
-            Source::CatchUp(page) => match ready!(page.poll_unpin(context)) {
-                (feed, Ok(chunk)) => self.keep(feed, chunk),
+            Source::CatchUp(page, _) => match ready!(page.poll_unpin(context)) {
+                (feed, Ok(chunk)) => {
+                    if !self.listener.as_ref().is_some_and(|it| it.is_on(&feed.client().shared)) {
+                        self.listener = Some(feed.listen(wakeup));
+                    }
+                    self.keep(feed, chunk)
+                }
                 (feed, Err(refusal @ Refusal::Unavailable(_))) if feed.is_open() => {
                     self.source = Source::Failed(refusal);
                 }
@@ -313,9 +320,10 @@ impl<S: ChannelShape> Slot<S> {
             return self.admit_again(serve);
         }
         let Some((events, is_newest)) = feed.take_live() else {
-            return self.source = Source::CatchUp(Box::pin(feed.next_page()));
+            let is_current = feed.is_narrowing_live_changes();
+            return self.source = Source::CatchUp(Box::pin(feed.next_page()), is_current);
         };
-        self.unsent = events.and_then(|events| Changes::of(self.id, feed, events));
+        self.unsent = Changes::of(self.id, feed, events);
         (self.progress, self.is_drained) = (feed.progress().clone(), is_newest);
     }
 
@@ -361,7 +369,7 @@ impl<S: ChannelShape> Slot<S> {
     }
 
     pub fn is_admitted(&self) -> bool {
-        matches!(self.source, Source::Feed(_) | Source::CatchUp(_))
+        matches!(self.source, Source::Feed(_) | Source::CatchUp(..))
     }
 
     pub fn has_feed(&self) -> bool {
@@ -370,7 +378,11 @@ impl<S: ChannelShape> Slot<S> {
 
     /// Whether it has caught up with the node.
     pub fn is_current(&self) -> bool {
-        matches!(&self.source, Source::Feed(feed) if feed.is_current())
+        match &self.source {
+            Source::Feed(feed) => feed.is_current(),
+            Source::CatchUp(_, is_current) => *is_current,
+            Source::Admission(_) | Source::Failed(_) => false,
+        }
     }
 
     /// Whether it should be read again, even if its subscription does not wake the channel.

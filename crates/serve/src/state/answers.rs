@@ -40,15 +40,17 @@ impl Awaits {
 
 pub(super) enum Asker {
     FirstSync(Reply<SyncPage>),
-    /// With the place that it goes on from, unless it only hydrates.
-    CatchUp(Reply<CaughtUp>, Option<Progress>, Instant),
+    /// All who want the page, with the place that it goes on from, unless it only hydrates.
+    CatchUp(Vec<Reply<CaughtUp>>, Option<Progress>, Instant),
 }
 
 impl Asker {
     fn refuse(self, refusal: Refusal) {
         match self {
             Asker::FirstSync(reply) => _ = reply.send(Err(refusal)),
-            Asker::CatchUp(reply, ..) => _ = reply.send(Err(refusal)),
+            Asker::CatchUp(replies, ..) => {
+                replies.into_iter().for_each(|it| _ = it.send(Err(refusal.clone())))
+            }
         }
     }
 }
@@ -80,8 +82,21 @@ impl State {
                 (Asker::FirstSync(reply), tab, Input::FirstSync { request, subscription, at, after })
             }
             Request::CatchUp { from, earlier_pages, reply } => {
+                // A channel's narrowed queries all ask for the same page of their scope.
+                let same = self
+                    .catch_ups
+                    .get(&(subscription, from.clone()))
+                    .and_then(|it| self.requests.get_mut(it));
+                if let Some((theirs, Asker::CatchUp(replies, ..))) = same
+                    && Arc::ptr_eq(theirs, &shared)
+                {
+                    if replies.len() == replies.capacity() {
+                        replies.retain(|it| !it.is_closed());
+                    }
+                    return replies.push(reply);
+                }
                 is_allowed = is_allowed.and_then(|()| self.check_scan_resumes(&shared, &from));
-                let asker = Asker::CatchUp(reply, Some(from.clone()), Instant::now());
+                let asker = Asker::CatchUp(vec![reply], Some(from.clone()), Instant::now());
                 let input = match earlier_pages {
                     0 => Input::CatchUp { request, subscription, from },
                     _ => Input::NextPage { request, subscription, from, earlier_pages },
@@ -93,7 +108,7 @@ impl State {
                 return;
             }
             Request::Hydrate { tab, reply } => {
-                let asker = Asker::CatchUp(reply, None, Instant::now());
+                let asker = Asker::CatchUp(vec![reply], None, Instant::now());
                 (asker, tab, Input::Hydrate { request, subscription })
             }
         };
@@ -101,6 +116,9 @@ impl State {
             return asker.refuse(refusal);
         }
         self.last_request = request.0;
+        if let Asker::CatchUp(_, Some(from), _) = &asker {
+            self.catch_ups.insert((subscription, from.clone()), request);
+        }
         self.requests.insert(request, (shared, asker));
         self.tabs.extend(tab.map(|tab| ((subscription, request), tab)));
         self.step(input);
@@ -138,15 +156,15 @@ impl State {
     }
 
     pub(super) fn send_events(&mut self, request: RequestId, page: CaughtUp) {
-        let (shared, Asker::CatchUp(reply, from, _)) = self.take_asker(request) else {
+        let (shared, Asker::CatchUp(replies, from, _)) = self.take_asker(request) else {
             unreachable!("it asked for events")
         };
         // On a late node the page would push unread changes out of other tails, whose clients would then need pages too.
         if let Some(from) = from.filter(|_| shared.is_open().is_ok() && !self.is_late) {
             self.tails.keep_page(shared.id, &from, &page);
         }
-        self.woken += WRITE_COST + page.0.len();
-        _ = reply.send(shared.is_open().map(|()| page));
+        self.woken += (WRITE_COST + page.0.len()) * replies.len();
+        replies.into_iter().for_each(|reply| _ = reply.send(shared.is_open().map(|()| page.clone())));
     }
 
     /// `error` is that of the read whose failure is the reason.
@@ -165,6 +183,9 @@ impl State {
     fn take_asker(&mut self, request: RequestId) -> (Arc<Shared>, Asker) {
         let (shared, asker) = self.requests.remove(&request).expect("a request is answered once");
         self.tabs.remove(&(shared.id, request));
+        if let Asker::CatchUp(_, Some(from), _) = &asker {
+            self.catch_ups.remove(&(shared.id, from.clone()));
+        }
         (shared, asker)
     }
 }

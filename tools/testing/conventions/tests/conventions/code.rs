@@ -6,17 +6,18 @@ use std::fmt::Display;
 use crate::{File, assert_none, files};
 
 /// Each of the engine's libraries, and all the others that it may depend on. The binary may use any.
-const LAYERS: [(&str, &[&str]); 17] = [
+const LAYERS: [(&str, &[&str]); 18] = [
     ("model", &[]),
     ("expr", &["model"]),
     ("query", &["model", "expr"]),
     ("engine", &["model", "expr", "query"]),
     ("limits", &["model"]),
+    ("lens", &["model", "query", "engine", "limits"]),
     ("collation", &["model"]),
     ("ports", &["model", "expr"]),
     ("sort", &[]),
     ("rows", &["model", "expr", "limits", "ports"]),
-    ("serve", &["model", "query", "engine", "limits", "collation", "ports", "rows"]),
+    ("serve", &["model", "query", "engine", "limits", "lens", "collation", "ports", "rows"]),
     ("store", &["model", "expr", "collation", "ports"]),
     ("ingest", &["model", "ports", "sort"]),
     ("log", &["model", "ports"]),
@@ -27,7 +28,7 @@ const LAYERS: [(&str, &[&str]); 17] = [
 ];
 
 /// They have no I/O, clock or runtime.
-const CORE: [&str; 4] = ["model", "expr", "query", "engine"];
+const CORE: [&str; 5] = ["model", "expr", "query", "engine", "lens"];
 const RUNTIMES: [&str; 7] = ["tokio", "futures", "async", "hyper", "metrics", "tracing", "rand"];
 
 /// What the simulation runs, and must be able to replay.

@@ -1,0 +1,141 @@
+//! A lens's way to its scope's views and to the store.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use sv_engine::{Engine, Reason, SubscriptionId, TICK, Unanswered};
+use sv_lens::Source;
+use sv_limits::Fuel;
+use sv_model::{Cursor, Group, Page, Position, Priority, Row, Want};
+use sv_ports::{Read, StoreError};
+use sv_query::Filter;
+use tokio::time::{Instant, sleep};
+
+use super::Client;
+use crate::narrowed::{Narrowed, Stop};
+use crate::refusal::Refusal;
+
+/// Views that have been loaded are held for a lease, so they are seldom missing a second time.
+const HYDRATIONS: usize = 4;
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) struct ScopeReader<'a> {
+    client: &'a Client,
+    narrowed: &'a Narrowed,
+    fuel: Fuel,
+}
+
+impl<'a> ScopeReader<'a> {
+    pub fn new(client: &'a Client, narrowed: &'a Narrowed, priority: Priority) -> ScopeReader<'a> {
+        ScopeReader { client, narrowed, fuel: client.front.scheduler.fuel(client.payer(), priority) }
+    }
+
+    async fn ask<T: Send + 'static>(
+        &self,
+        at: Position,
+        question: impl Fn(&Engine, SubscriptionId) -> Result<T, Unanswered> + Clone + Send + 'static,
+    ) -> Result<T, Stop> {
+        let Narrowed { host, scope_name, .. } = self.narrowed;
+        self.client.reach(at).await?;
+        for _ in 0..HYDRATIONS {
+            let (scope, question) = (self.client.shared.clone(), question.clone());
+            let ask = host
+                .node
+                .with_state(move |state| scope.is_open().map(|()| question(&state.engine, scope.id)));
+            match self.client.front.hearing.unless_let_go(ask).await? {
+                Ok(answer) => return Ok(answer),
+                Err(Unanswered::NotHydrated) => drop(Box::pin(self.client.hold_views(at)).await?),
+                Err(Unanswered::FilterFailed(_)) => return Err(Stop::GivesUp("scope_failed")),
+                Err(Unanswered::Ended) => return Err(Refusal::from(Reason::Ended).into()),
+                Err(Unanswered::TooManyGroups) => {
+                    host.audiences.note_large(*scope_name);
+                    return Err(Stop::GivesUp("many_groups"));
+                }
+            }
+        }
+        Err(Refusal::from(Reason::TooSlow).into())
+    }
+
+    /// How long it waits out an outage of the store. A client that is sent away must bring the same work to another node.
+    fn patience(&self) -> Duration {
+        let config = &self.client.front.config;
+        if self.fuel.priority() == Priority::Move { config.lease } else { config.tuning.short_outage.get() }
+    }
+}
+
+impl Source for ScopeReader<'_> {
+    type Error = Stop;
+
+    async fn groups(&self, at: Position) -> Result<Vec<Group>, Stop> {
+        // The engine lists them with no pause.
+        let most = self.client.front.config.tuning.groups_per_turn.get() / 4;
+        let groups = self.ask(at, move |engine, scope| engine.groups_at(scope, at, most)).await?;
+        self.fuel.spend(8 * groups.len()).await;
+        Ok(groups)
+    }
+
+    async fn admits(&self, at: Position, rows: Vec<(Row, Option<Group>)>) -> Result<Vec<bool>, Stop> {
+        let (rows, mut verdicts) = (Arc::new(rows), Vec::new());
+        while verdicts.len() < rows.len() {
+            let (rows, done) = (rows.clone(), verdicts.len());
+            let question = move |engine: &Engine, scope| {
+                engine.admits(scope, at, rows[done..].iter().map(|(row, group)| (row, group.as_ref())))
+            };
+            verdicts.extend(self.ask(at, question).await?);
+            self.fuel.spend(8 * (verdicts.len() - done)).await;
+        }
+        Ok(verdicts)
+    }
+
+    async fn read(
+        &self,
+        groups: &[Group],
+        want: Want,
+        after: Option<Cursor>,
+        filter: Option<Arc<Filter>>,
+    ) -> Result<Page, Stop> {
+        let (Client { front, shared, tab, .. }, began) = (self.client, Instant::now());
+        loop {
+            let read = Read {
+                history: self.client.history(),
+                groups: groups.to_vec(),
+                want: want.clone(),
+                heard: front.frontier(),
+                after: after.clone(),
+                limit_bytes: front.config.page_bytes,
+                priority: self.fuel.priority(),
+                tab: tab.clone(),
+                filter: filter.clone(),
+                columns: None,
+            };
+            // The node has ended every query that a migration up to `heard` has made wrong.
+            self.client.is_open()?;
+            let read = async { Ok(self.narrowed.host.node.gateway.read_for_client(read, shared).await) };
+            match front.hearing.unless_let_go(read).await? {
+                Ok(page) => {
+                    shared.source_bytes.fetch_add(page.filled_bytes, Relaxed);
+                    return Ok(page);
+                }
+                Err(StoreError::TooOld | StoreError::Invalid(_)) => {
+                    return Err(Stop::GivesUp("scope_failed"));
+                }
+                Err(error) => {
+                    front.note_failed_read();
+                    if began.elapsed() >= self.patience() {
+                        return Err(Refusal::from(error).into());
+                    }
+                    sleep(began.elapsed().clamp(TICK, LONGEST_PAUSE)).await;
+                }
+            }
+        }
+    }
+
+    fn page_bytes(&self) -> usize {
+        self.client.front.config.page_bytes
+    }
+
+    fn fuel(&self) -> &Fuel {
+        &self.fuel
+    }
+}

@@ -1,0 +1,123 @@
+//! Chooses whether a narrowed query is derived from its scope, or gets a subscription of its own.
+//!
+//! A scope hears of every change to the rows that its user may see, and each of those wakes its clients. That is far less
+//! than a subscription for each of a user's queries would cost. It is more if the query has a selective key of its own, or
+//! if thousands of clients would share that subscription.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use sv_engine::identity;
+use sv_lens::Lens;
+use sv_limits::Class;
+use sv_query::{AccessPath, Digest, Shape};
+
+use crate::client::Client;
+use crate::narrowed::{Host, Narrowed, Stop, count};
+use crate::planner::Planned;
+use crate::refusal::Refusal;
+use crate::registry::name_of;
+use crate::serve::Serve;
+use crate::subscription::Subscription;
+use crate::wire::Paths;
+
+/// A scope with more clients' queries than this is shared by many users, as one that is named by their organization is.
+const CROWD: usize = 256;
+/// Planning the scope can change the catalog, and the query is then planned again.
+const ATTEMPTS: usize = 3;
+
+impl Serve {
+    /// It is `None` if the shape is to have a subscription of its own.
+    pub(crate) async fn narrow(
+        &self,
+        host: &Arc<Host>,
+        shape: &Shape,
+    ) -> Result<Option<Subscription>, Refusal> {
+        let Some(scope) = shape.scope() else { return Ok(None) };
+        let (name, front) = (name_of(shape), self.front());
+        if front.registry.read().find_on(name, &Paths::Best).is_some() {
+            return Ok(None);
+        }
+        self.health()?;
+        front.refuse_withdrawn(shape)?;
+        let mut way = "overtaken";
+        for _ in 0..ATTEMPTS {
+            match self.derive(host, (shape, name), &scope).await {
+                Ok(None) => continue,
+                Ok(Some(client)) => {
+                    count("derived");
+                    return Ok(Some(Subscription::new(client)));
+                }
+                Err(Stop::Refused(refusal)) => return Err(refusal),
+                Err(Stop::GivesUp(reason)) => way = reason,
+            }
+            break;
+        }
+        count(way);
+        Ok(None)
+    }
+
+    /// It is `None` if the catalog has changed meanwhile.
+    async fn derive(
+        &self,
+        host: &Arc<Host>,
+        (shape, name): (&Shape, Digest),
+        scope: &Shape,
+    ) -> Result<Option<Client>, Stop> {
+        let (front, scope_name) = (self.front(), name_of(scope));
+        if !shape.relations.is_empty() {
+            return Err(Stop::GivesUp("related_rows"));
+        } else if host.audiences.is_large(scope_name) {
+            return Err(Stop::GivesUp("many_groups"));
+        }
+        let planned = front.hearing.unless_let_go(host.planner.plan(shape, &[])).await;
+        let Planned { plan, params, query, catalog, revised_at } = planned.map_err(Stop::Refused)?;
+        if !shape.narrows_by_row(&plan) {
+            return Err(Stop::GivesUp("time"));
+        } else if plan.outer().paths.iter().any(AccessPath::is_scan) {
+            return Err(Stop::GivesUp("scan"));
+        } else if shape.has_own_key(&plan) && !(1..=CROWD).contains(&self.clients_of(host, scope_name).await?)
+        {
+            return Err(Stop::GivesUp("own_key"));
+        }
+        let Some(Subscription(scope)) = self.find(scope, Paths::Best).await? else { return Ok(None) };
+        let seat = match scope.shared.clients.load(Relaxed) > CROWD {
+            true => Some(host.audiences.take_seat(name).ok_or(Stop::GivesUp("popular"))?),
+            false => None,
+        };
+        let form = front.forms.share(plan.into());
+        if !Arc::ptr_eq(&front.catalog(), &catalog) || scope.shared.is_open().is_err() {
+            return Ok(None);
+        }
+        let (kept, bytes) = (front.dictionaries.keep(form.plan.digest, shape), params.bytes());
+        let charge = front.config.account.reserve(Class::Work, size_of::<Narrowed>() + bytes + kept.bytes());
+        let narrowed = Narrowed {
+            _charge: charge.map_err(|_| Refusal::unavailable("this node has no memory for another query"))?,
+            _seat: seat,
+            host: host.clone(),
+            identity: identity(scope.shared.identity.epoch, &catalog, query, &form.plan),
+            paths: form.plan.paths_hash(&params),
+            lens: Lens::bind(form.plan.clone(), params, scope.shared.plan.clone())?,
+            form,
+            shape: kept,
+            scope_name,
+            chosen_at: revised_at.0.into(),
+            weights: Default::default(),
+            opened: Default::default(),
+            own: Default::default(),
+        };
+        Ok(Some(scope.narrowed_by(narrowed)))
+    }
+
+    /// A resumed channel's queries come together, so one that has no key may have just asked the driver for the scope.
+    async fn clients_of(&self, host: &Host, scope: Digest) -> Result<usize, Refusal> {
+        let count = || {
+            let shared = self.front().registry.read().find_on(scope, &Paths::Best)?;
+            Some(shared.clients.load(Relaxed).max(1))
+        };
+        match count() {
+            Some(count) => Ok(count),
+            None => host.node.with_state(|_| Ok(())).await.map(|()| count().unwrap_or_default()),
+        }
+    }
+}
