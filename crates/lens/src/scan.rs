@@ -115,8 +115,9 @@ impl Lens {
             let page = source.read(&reach.groups, want, None, reach.filter.clone()).await?;
             let next = page.more.as_ref().map(|_| range.after(page.last_row().expect("it ends with a row")));
             let mut rows = Vec::from_iter(page.items.into_iter().filter_map(|item| Some((0, item.new?))));
-            // A row that is in several of the groups comes once for each.
-            rows.dedup();
+            // A row that is in several of the groups comes once for each. The copies may differ in a column that was added.
+            let slots = order.slots();
+            rows.dedup_by(|(_, one), (_, other)| one.agrees_with(other, slots.iter().copied()));
             for (_, row) in self.sift(source, reach, rows, count - found.len()).await? {
                 order.check(&row).map_err(GivesUp::from)?;
                 bytes += row.encoded().len();

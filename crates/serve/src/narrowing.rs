@@ -85,7 +85,7 @@ impl Serve {
             true => Some(host.audiences.take_seat(name).ok_or(Stop::GivesUp("popular"))?),
             false => None,
         };
-        let form = front.forms.share(plan.into());
+        let form = front.forms.share(plan);
         if !Arc::ptr_eq(&front.catalog(), &catalog) || scope.shared.is_open().is_err() {
             return Ok(None);
         }
