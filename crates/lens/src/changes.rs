@@ -60,6 +60,7 @@ pub struct Advanced {
 /// One of the scope's events, with each version of its row that passes the client's filter.
 struct Passed<'e> {
     of_scope: &'e Event,
+    operation: Operation,
     rows: [Option<&'e Row>; 2],
 }
 
@@ -142,7 +143,7 @@ impl Lens {
             *operation != Operation::Insert || planted!("lens-sees-old-hidden-row"),
         )?;
         let rows = [before, passing(&candidate.after, *operation != Operation::Delete)?];
-        Ok(self.operation(rows[0], rows[1]).map(|_| Passed { of_scope, rows }))
+        Ok(self.operation(rows[0], rows[1]).map(|operation| Passed { of_scope, operation, rows }))
     }
 
     /// Adds a transaction's events, or else changes nothing and says what it needs.
@@ -162,10 +163,10 @@ impl Lens {
 
     fn forward(&self, passed: &[Passed<'_>], supplies: &Supplies, out: &mut Vec<Event>) -> Option<Need> {
         let first = out.len();
-        for (index, Passed { of_scope, rows: [before, after] }) in passed.iter().enumerate() {
-            let (operation, theirs) = (self.operation(*before, *after)?, &of_scope.candidate);
+        for (index, &Passed { of_scope, operation, rows: [before, after] }) in passed.iter().enumerate() {
+            let theirs = &of_scope.candidate;
             let supplied = || supplies.homes.binary_search_by_key(&index, |(index, _)| *index).ok();
-            let group = match self.home_of(after.or(*before)?) {
+            let group = match self.home_of(after.or(before).expect("one version has passed")) {
                 Some(own) => own,
                 // The scope's event is under the group of the new row, unless it is a delete too.
                 None if operation != Operation::Delete || of_scope.operation == operation => {

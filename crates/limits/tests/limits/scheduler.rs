@@ -102,3 +102,13 @@ fn each_round_brings_a_new_allowance() {
         thread.scheduler.next_round(0);
     }
 }
+
+#[test]
+fn a_step_that_cannot_pause_is_refused_once_its_user_has_nothing_left() {
+    let scheduler = Thread::new().scheduler;
+    assert!(scheduler.try_spend(1, Move, ALLOWANCE));
+    assert!(!scheduler.try_spend(1, Move, 1));
+    assert!(scheduler.try_spend(2, Move, 1));
+    scheduler.next_round(0);
+    assert!(scheduler.try_spend(1, Move, 1));
+}

@@ -3,6 +3,7 @@ mod cached_groups;
 mod channels;
 mod edges;
 mod incarnations;
+mod narrowed;
 mod omissions;
 mod openings;
 mod outages;

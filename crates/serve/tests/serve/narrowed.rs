@@ -1,0 +1,139 @@
+//! What a narrowed query costs, and when it gets a subscription of its own. The simulation's `screens` checks its answers.
+
+use sv_engine::LATEST;
+use sv_model::{Position, Row};
+use sv_serve::{Config, Feed, Operation, Refusal, Serve, Subscription};
+
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, put, visible_to};
+use crate::world::{shape, values};
+
+/// One of a user's screens: the tasks that they may see, narrowed by the text.
+async fn screen(serve: &Serve, user: i64, text: &str) -> Subscription {
+    serve.subscribe(&shape("tasks", &format!("{} NARROWED BY {text}", visible_to(user)))).await.unwrap()
+}
+
+fn id(row: &Row) -> i64 {
+    values(row)[0].unwrap()
+}
+
+/// The ids in a first sync, and the feed that follows it.
+async fn open(subscription: &Subscription) -> (Vec<i64>, Feed) {
+    let mut page = subscription.first_sync(LATEST, None).await.unwrap();
+    let mut ids = Vec::from_iter(page.rows.iter().map(id));
+    while let Some(more) = page.more {
+        page = subscription.first_sync(page.at, Some(more)).await.unwrap();
+        ids.extend(page.rows.iter().map(id));
+    }
+    (ids, subscription.follow_to_send(page.at))
+}
+
+async fn changes_through(feed: &mut Feed, end: Position) -> Result<Vec<(Operation, i64)>, Refusal> {
+    let mut changes = Vec::new();
+    loop {
+        let chunk = feed.next().await?;
+        for event in chunk.events.iter() {
+            let row = event.candidate.after.as_ref().or(event.candidate.before.as_ref());
+            changes.push((event.operation, id(row.unwrap())));
+        }
+        if chunk.through.is_some_and(|through| through >= end) {
+            return Ok(changes);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_of_a_users_screens_share_one_subscription_and_a_change_inside_a_window_reads_nothing() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    world.commit((10..20).map(|task| put(TASKS, task, 7, task)));
+    let serve = world.serve(Config::default()).await;
+    let mut feeds = Vec::new();
+    for least in 10..15 {
+        let text = format!("assignee + 0 >= {least} ORDER BY id LIMIT 2");
+        let (ids, feed) = open(&screen(&serve, 1, &text).await).await;
+        assert_eq!(ids, [least, least + 1]);
+        feeds.push(feed);
+    }
+    assert_eq!(serve.status().subscriptions, 1);
+
+    world.0.lock().reads = 0;
+    let end = world.commit([put(TASKS, 1, 7, 50)]);
+    for (feed, last) in feeds.iter_mut().zip(11..) {
+        let changes = changes_through(feed, end).await.unwrap();
+        assert_eq!(changes, [(Operation::Insert, 1), (Operation::Delete, last)]);
+    }
+    assert_eq!(world.0.lock().reads, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_is_refilled_from_the_position_of_the_change_that_emptied_it() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    world.commit((10..20).map(|task| put(TASKS, task, 7, 1)));
+    let serve = world.serve(Config::default()).await;
+    let (_, mut feed) = open(&screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await).await;
+    world.commit([put(TASKS, 10, 7, 2)]);
+    let end = world.commit([(TASKS, 12, None)]);
+    let (gone, come) = (Operation::Delete, Operation::Insert);
+    assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(gone, 10), (come, 12), (gone, 12), (come, 13)]);
+    assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_grant_gives_a_window_only_the_rows_that_enter_it() {
+    let world = kestrel();
+    world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
+    world.commit((0..20_000).map(|task| put(TASKS, task, 7, 1)));
+    let config = Config { page_bytes: 4 << 10, buffer_bytes: 16 << 10, ..Config::default() };
+    let serve = world.serve(config).await;
+    let (ids, mut feed) = open(&screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await).await;
+    assert!(ids.is_empty());
+    world.0.lock().reads = 0;
+    let end = world.commit([put(MEMBERS, 1, 1, 1)]);
+    let changes = changes_through(&mut feed, end).await.unwrap();
+    assert_eq!(changes, [(Operation::Insert, 0), (Operation::Insert, 1)]);
+    // The grant's rows are over a hundred pages.
+    assert!(world.0.lock().reads < 20, "{} reads", world.0.lock().reads);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_filter_that_fails_on_a_row_ends_that_screen_alone() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7), put(TASKS, 10, 7, 1)]);
+    let serve = world.serve(Config::default()).await;
+    let (_, mut dividing) = open(&screen(&serve, 1, "10 / assignee > 0").await).await;
+    let (_, mut other) = open(&screen(&serve, 1, "assignee + 0 < 5").await).await;
+    let end = world.commit([put(TASKS, 11, 7, 0)]);
+    assert!(changes_through(&mut dividing, end).await.is_err());
+    assert_eq!(changes_through(&mut other, end).await.unwrap(), [(Operation::Insert, 11)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_screen_goes_on_with_its_own_subscription_when_its_user_may_see_too_many_groups() {
+    let world = kestrel();
+    world.commit((0..5000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    world.commit([put(MEMBERS, 1, 1, 1), put(TASKS, 10, 4321, 1)]);
+    let serve = world.serve(Config::default()).await;
+    let subscription = screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await;
+    assert_eq!(serve.status().subscriptions, 1);
+    let (ids, mut feed) = open(&subscription).await;
+    assert_eq!((ids, serve.status().subscriptions), (vec![10], 2));
+    let end = world.commit([put(TASKS, 9, 17, 1)]);
+    assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(Operation::Insert, 9)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_that_many_clients_of_a_crowded_shape_open_gets_one_subscription() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    let serve = world.serve(Config::default()).await;
+    let mut clients = Vec::new();
+    for assignee in 0..300 {
+        clients.push(screen(&serve, 1, &format!("assignee + 0 = {assignee}")).await);
+    }
+    assert_eq!(serve.status().subscriptions, 1);
+    for _ in 0..50 {
+        clients.push(screen(&serve, 1, "assignee + 0 < 0").await);
+    }
+    assert_eq!(serve.status().subscriptions, 2);
+}
