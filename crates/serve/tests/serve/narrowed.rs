@@ -75,7 +75,10 @@ async fn a_window_is_refilled_from_the_position_of_the_change_that_emptied_it() 
     world.commit([put(TASKS, 10, 7, 2)]);
     let end = world.commit([(TASKS, 12, None)]);
     let (gone, come) = (Operation::Delete, Operation::Insert);
-    assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(gone, 10), (come, 12), (gone, 12), (come, 13)]);
+    assert_eq!(
+        changes_through(&mut feed, end).await.unwrap(),
+        [(gone, 10), (come, 12), (gone, 12), (come, 13)]
+    );
     assert_eq!(serve.status().subscriptions, 1);
 }
 
