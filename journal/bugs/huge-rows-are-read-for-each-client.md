@@ -33,4 +33,4 @@ The larger saving is for the store to send only the columns that a plan needs, w
 
 ## Tests
 
-`known_issue_clients_at_one_offset_share_no_slow_page`, in the serve crate's `outages.rs`, is expected to fail. Four clients that ask a fifth of a second apart take 20 reads, and one takes 5.
+Four clients that asked a fifth of a second apart took 20 reads, and one took 5. [Lenses](../lenses.md) later needed equal requests to share an answer, so `clients_at_one_offset_share_their_slow_pages`, in the serve crate's `outages.rs`, now passes. The script was not run again.

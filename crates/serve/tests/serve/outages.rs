@@ -250,8 +250,7 @@ async fn reads_of_slow_pages(clients: u32) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "each reads the same rows")]
-async fn known_issue_clients_at_one_offset_share_no_slow_page() {
+async fn clients_at_one_offset_share_their_slow_pages() {
     let (one, four) = (reads_of_slow_pages(1).await, reads_of_slow_pages(4).await);
     assert!(four <= 2 * one, "each reads the same rows: {four} reads for four clients, and {one} for one");
 }
