@@ -50,7 +50,7 @@ impl Memory {
     }
 }
 
-/// How far [`Lens::advance_now`] has come.
+/// How far a lens has come.
 pub struct Advanced {
     /// How many of the scope's events it has taken, in whole transactions.
     pub events: usize,
@@ -108,28 +108,35 @@ impl Lens {
         Ok(done)
     }
 
-    /// Takes all of some whole transactions. If it is cancelled or fails, `memory` is of no use.
+    /// Takes whole transactions until it has done about `most` work, and at least one. If it is cancelled or fails, `memory`
+    /// is of no use.
     pub async fn advance<S: Source>(
         &self,
         source: &S,
         memory: &mut Memory,
-        events: &[Event],
-    ) -> Result<Vec<Event>, S::Error> {
-        let (mut out, mut work) = (Vec::new(), 0);
+        (events, most): (&[Event], usize),
+        out: &mut Vec<Event>,
+    ) -> Result<Advanced, S::Error> {
+        let (mut done, mut work) = (Advanced { events: 0, work: 0 }, 0);
         for transaction in events.chunk_by(is_same_transaction) {
             let (mut passed, mut supplies) = (Vec::new(), Supplies::default());
             for event in transaction {
                 passed.extend(self.pass(event, &mut work)?.inspect(|_| work += WINDOW_ROW_WORK));
                 if work >= WORK_PER_STEP {
+                    done.work += work;
                     source.fuel().spend(std::mem::take(&mut work)).await;
                 }
             }
-            while let Some(need) = self.take(memory, &passed, &supplies, &mut out)? {
+            while let Some(need) = self.take(memory, &passed, &supplies, out)? {
                 self.supply(source, (&passed, need), &mut supplies).await?;
+            }
+            done.events += transaction.len();
+            if done.work + work > most {
+                break;
             }
         }
         source.fuel().spend(work).await;
-        Ok(out)
+        Ok(Advanced { work: done.work + work, ..done })
     }
 
     fn pass<'e>(&self, of_scope: &'e Event, work: &mut usize) -> Result<Option<Passed<'e>>, GivesUp> {

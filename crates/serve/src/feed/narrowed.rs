@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use sv_engine::{Event, Progress};
+use sv_engine::{Candidate, Event, Progress};
 use sv_lens::Advanced;
-use sv_model::{Position, Priority, Xid, planted};
+use sv_model::{Position, Priority, planted};
 
 use super::{Feed, Step, Until};
 use crate::client::ScopeReader;
@@ -17,6 +17,8 @@ use crate::refusal::Refusal;
 const WORK_AT_ONCE: usize = 1024;
 /// What it pays beforehand for each of its scope's events.
 const EVENT_WORK: usize = 8;
+/// A lens crosses a larger one by reading its result twice, which can take four times as many pages.
+const PAGES_OF_A_LARGE_TRANSACTION: usize = 4;
 
 impl Feed {
     /// As much of a step in the scope's stream as needs no read and little work. It is `None` if that is nothing.
@@ -68,35 +70,43 @@ impl Feed {
         // If the caller gives up waiting, the feed is where it was, and has forgotten its window.
         let mut memory = self.memory.as_mut().expect("a narrowed query's feed has one").take();
         let reader = ScopeReader::new(&self.client, narrowed, priority);
-        let (whole, next) = (whole_transactions(&step), step.reached.begun());
-        let step = match &step.reached {
-            Progress::Within(_) if whole.is_empty() => {
-                let events = match self.first_event_of(&step).await? {
-                    Some(xid) => narrowed.lens.cross(&reader, (next, xid), &mut memory).await?,
-                    None => Vec::new(),
-                };
-                Step { events: events.into(), reached: Progress::Through(next), is_newest: false }
+        let step = self.with_a_whole_transaction(step).await?;
+        let whole = whole_transactions(&step);
+        let step = match (&step.reached, step.events.first()) {
+            (Progress::Within(_), Some(first)) if whole.is_empty() => {
+                let Candidate { position, xid, .. } = *first.candidate;
+                let events = narrowed.lens.cross(&reader, (position, xid), &mut memory).await?;
+                Step { events: events.into(), reached: Progress::Through(position), is_newest: false }
             }
             _ => {
-                let (taken, events) =
-                    (whole.len(), narrowed.lens.advance(&reader, &mut memory, whole).await?);
-                step.narrowed_to(taken, events)
+                // A step is short, since a client keeps only the progress of those that end before its token does.
+                let (most, mut events) = (self.client.front.config.tuning.costly_page.get(), Vec::new());
+                let advanced =
+                    narrowed.lens.advance(&reader, &mut memory, (whole, most), &mut events).await?;
+                step.narrowed_to(advanced.events, events)
             }
         };
         self.memory = Some(memory);
         Ok(step)
     }
 
-    /// The id of the large transaction in which a step ends, unless it has no events for the scope.
-    async fn first_event_of(&self, step: &Step) -> Result<Option<Xid>, Refusal> {
-        let (position, mut events) = (step.reached.begun(), step.events.clone());
-        let mut of_scope = Feed::at(self.client.scope(), step.reached.clone());
-        while events.is_empty() && of_scope.progress.complete() < position {
-            let next = of_scope.find(Until::Progress).await?;
-            events = of_scope.pass(next).events;
+    /// Reads on if the step is all inside one transaction, until that ends or has proved to be large.
+    async fn with_a_whole_transaction(&self, step: Step) -> Result<Step, Refusal> {
+        if !matches!(step.reached, Progress::Within(_)) || !whole_transactions(&step).is_empty() {
+            return Ok(step);
         }
-        let first = events.first().map(|event| &event.candidate);
-        Ok(first.filter(|first| first.position == position).map(|first| first.xid))
+        let (position, mut events) = (step.reached.begun(), step.events.to_vec());
+        let (mut of_scope, mut pages) = (Feed::at(self.client.scope(), step.reached), 1);
+        while (events.is_empty() || pages < PAGES_OF_A_LARGE_TRANSACTION)
+            && of_scope.progress.complete() < position
+        {
+            let next = of_scope.find(Until::Progress).await?;
+            let of_this_one = |event: &&Event| event.candidate.position == position;
+            events.extend(of_scope.pass(next).events.iter().take_while(of_this_one).cloned());
+            pages += 1;
+        }
+        let reached = of_scope.progress.clone().min(Progress::Through(position));
+        Ok(Step { events: events.into(), reached, is_newest: false })
     }
 }
 

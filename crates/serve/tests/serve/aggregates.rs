@@ -100,9 +100,9 @@ async fn pages_of_a_move(shape: Shape, tasks: i64, change: i64) -> (usize, bool)
 async fn one_with_a_search_holds_up_its_channel_for_only_some_pages_of_a_large_move() {
     for (tasks, change) in [(10_000, 1), (150_000, 1), (150_000, -1)] {
         for is_derived in [false, true] {
-            // A filter that uses the time gets a subscription of its own. A lens reads the count's rows twice instead.
-            let search = if is_derived { "assignee > 0" } else { "assignee > 0 AND now() IS NOT NULL" };
-            let filter = format!("{} NARROWED BY {search}", visible_to(1));
+            // A lens reads the count's rows twice, and so needs no refetch.
+            let filter =
+                format!("{} {} assignee > 0", visible_to(1), if is_derived { "NARROWED BY" } else { "AND" });
             let (pages, is_refetched) = pages_of_a_move(counted(&filter, "count(*)"), tasks, change).await;
             assert!(pages <= 4, "{pages} pages of {tasks} tasks");
             assert_eq!(is_refetched, tasks > 10_000 && !is_derived);
