@@ -39,6 +39,8 @@ The numbers 8, 256 and 4,096 are guesses, and no other values were measured.
 ## What went wrong
 
 - **A row came twice in a window.** A row that is in several of the scope's groups comes once for each, and the lens removed equal neighbours. After a column is added, two copies of one version can differ in that column. Seed 145 of the simulation's `screens` found it, as the only failure of the first 150. Copies are now compared by their order columns, which include the key.
+- **A first sync's page ended after eight reads,** however few rows had passed. A protocol test that expected one response showed it. Hidden rows count among those reads, so the cut would have told a user how many there are. A page now ends only when it is full.
+- **A lens crossed every transaction of over one page,** which can cost sixteen times as much as reading it. It now reads four pages first. This and a bound on the work of one step came from reading that test, and were a wrong guess at its failure.
 - **Each lens of a resumed channel caught its scope up separately.** Their requests reach the driver together, so equal ones now share one answer.
 
 Three planted bugs, `lens-*`, show that the simulation sees a lens's mistakes.

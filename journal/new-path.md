@@ -59,7 +59,7 @@ A narrowed query is a `Subscription` like any other to the protocols, with its o
 
 **A lens may give up.** If its filter fails on a row, or its scope has too many groups, its query goes on from the same place as a subscription of its own. Both ways give the same stream, so the client cannot tell. That keeps the rare rules in one place, the engine.
 
-**A large transaction is not read for each lens.** If a scope's chunk ends inside a transaction, the lens reads its result just before that transaction and at it, and sends the difference. A grant of 500,000 rows then costs a window two reads of 50.
+**A large transaction is not read for each lens.** If a transaction fills several of a scope's pages, the lens reads its result just before that transaction and at it, and sends the difference. A grant of 500,000 rows then costs a window two reads of 50.
 
 ### 4. The link: the edge authorizes, and the worker answers
 

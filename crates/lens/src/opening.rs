@@ -9,8 +9,7 @@ use crate::fit::{Lens, window_group};
 use crate::scan::{Reach, WORK_PER_STEP};
 use crate::source::{GivesUp, Source};
 
-/// A page of rows ends after this many of the store's pages, however few of their rows have passed. An aggregate that needs
-/// more gives up.
+/// A result that cannot be sent in pages gives up if it needs more than this many of the store's.
 const MOST_READS: usize = 8;
 
 pub struct Opened {
@@ -54,6 +53,7 @@ impl Lens {
         }
     }
 
+    /// Only the rows that pass decide where a page ends, so that its end tells nothing of hidden ones.
     async fn page<S: Source>(
         &self,
         source: &S,
@@ -62,7 +62,7 @@ impl Lens {
         mut after: Option<Cursor>,
     ) -> Result<Opened, S::Error> {
         let (mut rows, mut bytes) = (Vec::new(), 0);
-        for _ in 0..MOST_READS {
+        loop {
             let (found, more) = self.rows_after(source, reach, after).await?;
             for (group, row) in found {
                 bytes += row.encoded().len();
@@ -75,10 +75,9 @@ impl Lens {
             }
             after = more;
             if after.is_none() {
-                break;
+                return Ok(Opened { rows, more: None });
             }
         }
-        Ok(Opened { rows, more: after })
     }
 
     async fn fold<S: Source>(
