@@ -259,6 +259,9 @@ impl Lens {
         supplies: &mut Supplies,
     ) -> Result<(), S::Error> {
         let position = passed[0].of_scope.candidate.position;
+        if self.home == Home::Window {
+            metrics::counter!("sharedview_window_refills_total").increment(1);
+        }
         match need {
             Need::Window => supplies.rows = Some(self.window_at(source, position.before()).await?),
             Need::NextRows(from, count) => {

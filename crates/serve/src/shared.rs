@@ -71,7 +71,7 @@ pub(crate) struct Shared {
     pub named: OnceLock<Arc<Named>>,
 }
 
-/// What has been counted of a query, to see whether a [resume](crate::resume) is worth while.
+/// What has been counted of a query, to see whether a resume is worth while.
 #[derive(Default)]
 pub(crate) struct Weights {
     pub rows: Mutex<RowsWeight>,

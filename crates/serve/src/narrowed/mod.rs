@@ -1,6 +1,6 @@
 //! A narrowed query that is derived from its scope by a [`Lens`], and has no subscription of its own.
 //!
-//! To the protocols it is a subscription like any other. Its [client](crate::client) refers to the scope's tail, and has
+//! To the protocols it is a subscription like any other. Its client refers to the scope's tail, and has
 //! the query's own plan, identity and order of rows from here. If the lens gives up, the client goes on from the same place
 //! with the query's own subscription, which gives the same stream.
 

@@ -75,7 +75,7 @@ fn transaction(random: &mut StdRng) -> String {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_state_of_a_window_is_right_live_and_caught_up_and_through_the_loss_of_nodes() -> Result<()> {
-    judge_under_writes(windows(), small()).await
+    judge_under_writes(windows(), small(), CUT).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -97,7 +97,7 @@ async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through
             narrowed("(due, id) < ('2027-01-02 10:00', 1500)").first(20, "due DESC, id DESC"),
         ]);
     }
-    judge_under_writes(queries, with_shapes(&file)).await
+    judge_under_writes(queries, with_shapes(&file), DERIVED).await
 }
 
 /// A task has its project's teams, of which a user sees their own, and those have members. It also has a few peers.
@@ -140,7 +140,7 @@ async fn every_state_of_a_relation_is_right_through_an_edge_and_the_loss_of_node
             query.related_as(Related { to: tasks.clone(), include: include.into(), number })
         }));
     }
-    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }).await
+    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }, CUT).await
 }
 
 /// The user's tasks, as a client narrows the named shape of them.
@@ -158,7 +158,11 @@ fn with_shapes(file: &tempfile::NamedTempFile) -> ClusterOptions {
     ClusterOptions { engine, ..small() }
 }
 
-async fn judge_under_writes(queries: Vec<Query>, options: ClusterOptions) -> Result<()> {
+/// What a run must have counted, besides refills, if its windows have subscriptions of their own, and if they are lenses.
+const CUT: &str = "sharedview_window_cuts_total";
+const DERIVED: &str = "sharedview_narrowed_queries_total{way=\"derived\"}";
+
+async fn judge_under_writes(queries: Vec<Query>, options: ClusterOptions, way: &str) -> Result<()> {
     let postgres = Postgres::start().await?;
     postgres.execute(&format!("{TEAMS};{MORE_TEAMS};{COLUMNS}")).await?;
     let capture = Capture::begin(&postgres.url()).await?;
@@ -184,7 +188,7 @@ async fn judge_under_writes(queries: Vec<Query>, options: ClusterOptions) -> Res
     }
     let end = scene.finish_history().await?;
     std::mem::take(&mut scene.clients).finish(end, crate::scene::PATIENCE).await?;
-    for metric in ["sharedview_window_refills_total", "sharedview_window_cuts_total"] {
+    for metric in ["sharedview_window_refills_total", way] {
         assert!(total(&scene.engine.serve, metric).await? > 0.0, "{metric}");
     }
     assert_eq!(scene.judge().await?.refetches, 0);
