@@ -260,7 +260,7 @@ impl Lens {
     ) -> Result<(), S::Error> {
         let position = passed[0].of_scope.candidate.position;
         if self.home == Home::Window {
-            metrics::counter!("sharedview_window_refills_total").increment(1);
+            source.note_refill();
         }
         match need {
             Need::Window => supplies.rows = Some(self.window_at(source, position.before()).await?),

@@ -53,4 +53,7 @@ pub trait Source: Sync {
     fn page_bytes(&self) -> usize;
 
     fn fuel(&self) -> &Fuel;
+
+    /// A window is about to read rows that a change has left it without.
+    fn note_refill(&self);
 }

@@ -89,7 +89,7 @@ impl Feed {
         }
     }
 
-    /// See [`Subscription::follow_to_send`](crate::subscription::Subscription::follow_to_send).
+    /// See `Subscription::follow_to_send`.
     pub(crate) fn only_to_send(mut self) -> Feed {
         if let Some(narrowed) = &self.client.narrowed {
             let opened = narrowed.opened.lock().take().filter(|it| Progress::Through(it.0) == self.progress);

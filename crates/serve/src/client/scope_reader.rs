@@ -138,4 +138,8 @@ impl Source for ScopeReader<'_> {
     fn fuel(&self) -> &Fuel {
         &self.fuel
     }
+
+    fn note_refill(&self) {
+        metrics::counter!("sharedview_window_refills_total").increment(1);
+    }
 }
