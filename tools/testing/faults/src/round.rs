@@ -13,7 +13,7 @@ use sv_checker::{
 use sv_testbed::{Engine, Postgres};
 use tokio::time::{sleep, timeout};
 
-use crate::access::guards::Guards;
+use crate::access::guards::{Guards, present_offset};
 use crate::health::HealthWatch;
 use crate::plan::{Episode, Fault, NODES, Node};
 use crate::role::{ROLE, Role};
@@ -116,7 +116,7 @@ impl Round {
             episodes.iter().map(|episode| (episode.duration + CALM * 2).max(*period)).sum::<Duration>()
                 + CALM;
         self.world.clients = workload.subscribe(&nodes, span);
-        let past = self.world.postgres.end_of_log().await?;
+        let past = present_offset(&urls[0]).await?;
         let mut recovered =
             self.recover(&Episode { faults: Vec::new(), duration: Duration::ZERO }, from).await;
         let _guards = Guards::watch(urls, past, self.world.violations.clone());

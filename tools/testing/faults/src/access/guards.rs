@@ -5,27 +5,45 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use jsonwebtoken::get_current_timestamp;
 use rand::seq::IndexedRandom;
-use sv_checker::{Kind, Position};
+use sv_checker::Kind;
+use sv_testbed::eventually;
 use tokio::task::JoinSet;
 
 use super::{SECRET, TOKEN_KEY, TOKEN_SECONDS, http, signed_token, token};
 use crate::violations::Violations;
 
 const EVERY: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(120);
+const NAMED: &str = "/v1/shapes/people?where=id<9";
 
 #[derive(Clone)]
 pub struct Guards {
     pub nodes: Vec<String>,
-    /// A position from before any stream that is begun here, and from which the nodes have the history.
-    pub past: Position,
+    /// An offset from before any stream that is begun here, as [`present_offset`] gives it.
+    pub past: String,
     /// The parameter that has the secret. Only `secret` makes a stream signed.
     pub secret_name: &'static str,
     pub violations: Violations,
 }
 
+/// An offset that a node has issued. One that lacked its hash would be refused for that alone, and so would test no guard.
+pub async fn present_offset(node: &str) -> Result<String> {
+    let sync = async || {
+        let synced = http()?.get(format!("{node}{NAMED}&offset=-1")).bearer_auth(token(0)).send().await?;
+        Ok(synced
+            .error_for_status()?
+            .headers()
+            .get("electric-offset")
+            .context("no offset")?
+            .to_str()?
+            .to_owned())
+    };
+    eventually("an offset for the guards", PATIENCE, sync).await
+}
+
 impl Guards {
     /// Goes on until the result is dropped.
-    pub fn watch(nodes: Vec<String>, past: Position, violations: Violations) -> JoinSet<()> {
+    pub fn watch(nodes: Vec<String>, past: String, violations: Violations) -> JoinSet<()> {
         let guards = Self { nodes, past, secret_name: "secret", violations };
         JoinSet::from_iter([async move {
             loop {
@@ -43,19 +61,19 @@ impl Guards {
                 http.get(format!("{}{path}", self.nodes.choose(&mut rand::rng()).expect("there is one")));
             token.into_iter().fold(request, |request, token| request.bearer_auth(token))
         };
-        let (named, now) = ("/v1/shapes/people?where=id<9", get_current_timestamp());
+        let now = get_current_timestamp();
         let proxied = format!("/v1/shape?table=people&where=id<9&{}={SECRET}", self.secret_name);
         let forged = signed_token(0, &TOKEN_KEY.to_uppercase(), now + TOKEN_SECONDS);
         let first_syncs = [
-            ("no token", named, None),
-            ("an expired token", named, Some(signed_token(0, TOKEN_KEY, now - TOKEN_SECONDS))),
-            ("a token under another key", named, Some(forged)),
+            ("no token", NAMED, None),
+            ("an expired token", NAMED, Some(signed_token(0, TOKEN_KEY, now - TOKEN_SECONDS))),
+            ("a token under another key", NAMED, Some(forged)),
             ("a token in place of the secret", "/v1/shape?table=people", Some(token(0))),
         ];
         for (what, path, token) in first_syncs {
             self.expect_refusal(what, get(path, token).query(&[("offset", "-1")])).await?;
         }
-        for (path, token_of_user) in [(named, Some(token(0))), (&proxied, None)] {
+        for (path, token_of_user) in [(NAMED, Some(token(0))), (&proxied, None)] {
             let synced = get(path, token_of_user.clone()).query(&[("offset", "-1")]).send().await?;
             let header = |name| synced.headers().get(name).and_then(|it| it.to_str().ok()).context(name);
             let (handle, offset) = (header("electric-handle")?, header("electric-offset")?);
@@ -64,7 +82,7 @@ impl Guards {
             if token_of_user.is_some() {
                 self.expect_refusal("another user's handle", resume(Some(token(1)), offset)).await?;
             }
-            let early = resume(token_of_user, &format!("{}_0", self.past));
+            let early = resume(token_of_user, &self.past);
             self.expect_refusal("an offset from before its stream began", early).await?;
         }
         Ok(())

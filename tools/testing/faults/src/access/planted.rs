@@ -11,7 +11,7 @@ use sv_checker::{
 };
 use sv_testbed::{Engine, EngineOptions, Postgres, Scratch, eventually};
 
-use super::guards::Guards;
+use super::guards::{Guards, present_offset};
 use super::{Shapes, TOKEN_KEY, library, nodes, signed_token};
 use crate::violations::Violations;
 
@@ -52,10 +52,8 @@ async fn round(
         client.catch_up(0).await;
         clients.add(client);
     }
-    let mut guards =
-        Guards { nodes: vec![engine.url()], past: 0, secret_name, violations: Violations::default() };
-    guards.try_each().await?;
-    (guards.past, guards.violations) = (postgres.end_of_log().await?, Violations::default());
+    let past = present_offset(&engine.url()).await?;
+    let guards = Guards { nodes: vec![engine.url()], past, secret_name, violations: Violations::default() };
 
     let (source, mut random) = (postgres.connect().await?, StdRng::seed_from_u64(1));
     let loans = "INSERT INTO loans SELECT n % 2, n / 2, date_trunc('second', now()) + interval '1 s'
