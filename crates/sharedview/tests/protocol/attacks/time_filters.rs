@@ -10,9 +10,10 @@ use crate::client::PATIENCE;
 
 const SHAPES: &str = "limits = { source_bytes_per_user = '100KB' }
     shapes.cards = { table = 'cards', where = 'project = $1', params = [{ claim = 'sub' }] }";
-/// Each project has one card, and all are due soon.
+/// Each project has one card. All are due soon but the first, so that its user is sent no change while the others are read.
 const CARDS: &str = "CREATE TABLE cards (id int PRIMARY KEY, project int, due timestamptz, body text);
     INSERT INTO cards SELECT n, n, now() + '15s', repeat('x', 1000) FROM generate_series(1, 3000) n;
+    UPDATE cards SET due = now() + '1 day' WHERE id = 1;
     CREATE INDEX ON cards (project); CREATE INDEX ON cards (due); ANALYZE cards";
 
 #[tokio::test]
