@@ -270,9 +270,10 @@ BEGIN
 END $$;
 
 -- Ends a read at its last row, and completes that row as `read::Receipt`. The rows' snapshot was taken before
--- the watermark is written, so it saw no later commit.
+-- the watermark is written, so it saw no later commit. A read waits for no table's lock, but the watermark may have to wait
+-- while another session extends `facts`, and the rows should not be thrown away for that.
 CREATE OR REPLACE FUNCTION @name@.end_read(receipt jsonb, slot text) RETURNS jsonb LANGUAGE plpgsql STRICT
-SET search_path = pg_catalog, pg_temp AS $$
+SET search_path = pg_catalog, pg_temp SET lock_timeout = '500ms' AS $$
 DECLARE
   is_lent bool := pg_current_xact_id_if_assigned() IS NOT NULL;
 BEGIN

@@ -17,6 +17,7 @@ on_each_version!(
     a_scan_of_keys_gives_way_to_a_migration,
     a_tables_reader_keeps_its_rights_and_gains_no_others,
     a_fill_is_one_statement_on_an_index,
+    a_fill_waits_for_its_turn_to_write_the_watermark,
     a_fill_is_whole_though_the_database_lets_an_index_drop_rows,
     scans_come_in_parts_and_leave_room_for_moves,
     a_read_by_stale_names_fails,
@@ -160,6 +161,24 @@ async fn a_fill_is_one_statement_on_an_index(options: PostgresOptions) -> Result
     let log = postgres.log().split_off(before);
     let plans: Vec<&str> = log.lines().filter(|line| line.contains(" on big t")).collect();
     assert!(plans.len() == 4 && !plans.concat().contains("Seq Scan"), "{plans:?}");
+    Ok(())
+}
+
+/// The lock stands for the one that a session takes to extend the table. It is held until the read has waited for 10 ms.
+async fn a_fill_waits_for_its_turn_to_write_the_watermark(options: PostgresOptions) -> Result<()> {
+    let (postgres, mut follower) =
+        start(options, "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)").await?;
+    follower.join("t").await?;
+    let holder = postgres.connect().await?;
+    holder.batch_execute("BEGIN; LOCK sharedview.facts IN SHARE MODE").await?;
+    let release = "DO $$ BEGIN
+        WHILE NOT EXISTS (SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+            WHERE waitstart < clock_timestamp() - interval '10ms' AND query LIKE '%end_read%') LOOP
+          PERFORM pg_sleep(0.005), pg_stat_clear_snapshot();
+        END LOOP; END $$; COMMIT";
+    let (rows, ()) =
+        tokio::try_join!(follower.scan("t"), async { Ok(holder.batch_execute(release).await?) })?;
+    assert_eq!(rows, ["1"]);
     Ok(())
 }
 
