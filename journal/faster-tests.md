@@ -52,3 +52,5 @@ Nextest starts tests strictly in order. A wide test at the head of the queue the
 ## What is not measured
 
 The machine was shared, so neither `make test` nor `make check` was timed as a whole when this was chosen. Each step was run by itself, and about 450 of the 2,200 tests were run under nextest. From the table we expect about 15 minutes for the first on 32 cores. We expect about three for the second, of which the engine's random tests are half.
+
+A later run at a load of 110 had failures that were not all the load's. One was [a real wait for a lock](bugs/watermark-is-taken-for-a-locked-table.md). Another showed that the fault campaign's guard on old offsets had gone blind, since it forged them without a hash, and [those are now always refused](bugs/bare-offset-keeps-what-a-restore-undid.md). Only its planted leak showed that.
