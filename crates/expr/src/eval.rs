@@ -180,7 +180,8 @@ impl<'a> Evaluator<'a> {
         )
     }
 
-    fn read(&self, ty: &Ty, cell: Cell<'a>) -> Evaluated<Value<'a>> {
+    /// The value that a text stands for.
+    pub fn read(&self, ty: &Ty, cell: Cell<'a>) -> Evaluated<Value<'a>> {
         let Some(text) = cell else { return Ok(Value::Null) };
         self.allowance.spend(text.len() / 4)?;
         if ty.is_array() {

@@ -20,6 +20,19 @@ pub struct Expr {
     /// Who chose a constant that is not a boolean. Planning takes it away along with the constant.
     #[serde(skip)]
     pub origin: Origin,
+    /// It is set if the constant is derived from a parameter. Planning takes that away too.
+    #[serde(skip)]
+    pub place: Option<Place>,
+}
+
+/// The number by which the query crate's recipes know a constant.
+pub type Place = u32;
+
+/// Some of the keys of an `IN` list. Neighbouring keys that come from no parameter are in one part.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ListPart {
+    pub keys: Vec<Key>,
+    pub place: Option<Place>,
 }
 
 /// The operator of a node. Digests include each variant's number, so add a new one just before `List`.
@@ -69,7 +82,7 @@ pub enum Op {
     Now(SelectId),
     /// An `IN` list before planning, which turns it into an [`Op::Member`].
     #[serde(skip)]
-    List(Ty, Vec<Key>, Origin),
+    List(Ty, Vec<ListPart>, Origin),
     /// A subquery before planning, which turns it into an [`Op::In`].
     #[serde(skip)]
     Subquery(Box<Subquery>),
@@ -157,7 +170,7 @@ impl Op {
 
 impl Expr {
     pub fn new(op: Op, arguments: impl IntoIterator<Item = Expr>) -> Expr {
-        Expr { op, arguments: arguments.into_iter().collect(), origin: Origin::Author }
+        Expr { op, arguments: arguments.into_iter().collect(), origin: Origin::Author, place: None }
     }
 
     pub fn boolean(value: bool) -> Expr {
@@ -185,8 +198,13 @@ impl Expr {
             let same =
                 candidates.iter_mut().find(|other| is_list(other) && other.arguments == term.arguments);
             match (same.map(|same| &mut same.op), &mut term.op) {
-                (Some(Op::List(ty, keys, origin)), Op::List(other, more, theirs)) if ty == other => {
-                    keys.append(more);
+                (Some(Op::List(ty, parts, origin)), Op::List(other, more, theirs)) if ty == other => {
+                    for mut part in more.drain(..) {
+                        match parts.last_mut().filter(|last| last.place.or(part.place).is_none()) {
+                            Some(last) => last.keys.append(&mut part.keys),
+                            None => parts.push(part),
+                        }
+                    }
                     *origin = *theirs.max(origin);
                 }
                 _ => merged.push(term),

@@ -15,7 +15,7 @@ mod strings;
 mod subqueries;
 
 pub use eval::{Evaluator, junction, passes};
-pub use expr::{Comparison, Expr, Op, Origin, SelectId, Subquery};
+pub use expr::{Comparison, Expr, ListPart, Op, Origin, Place, SelectId, Subquery};
 pub use filter::Filter;
 pub use function::Function;
 pub use outline::with_outlines;

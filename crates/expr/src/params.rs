@@ -32,10 +32,10 @@ impl Params {
     }
 
     pub fn with_relations(self, relations: Vec<Params>) -> Params {
-        if relations.is_empty() {
-            self
-        } else {
-            Params(Contents::WithRelations((self.all().into(), relations).into()))
+        match self.0 {
+            _ if relations.is_empty() => self,
+            Contents::Own(own) => Params(Contents::WithRelations((own, relations).into())),
+            Contents::WithRelations(both) => Params(Contents::WithRelations((both.0, relations).into())),
         }
     }
 

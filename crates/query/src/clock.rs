@@ -11,6 +11,7 @@ use sv_expr::{Comparison, Evaluator, Expr, Function, Op};
 use sv_model::{ArrangementId, Axis, Clock, Grid, Group, Key, KeyForm, KeySpec, Row, Slot, Table};
 
 use crate::parse::Checked;
+use crate::recipe::Recorder;
 use crate::value::arithmetic::Arithmetic;
 use crate::value::time::{self, DAY, Field, SECOND};
 use crate::value::{Allowance, Ty, Value};
@@ -171,6 +172,15 @@ pub(crate) fn clients_times(select: &Select) -> impl Iterator<Item = (Arrangemen
 
 pub(crate) fn clock_among(selects: &[Select], parent: SelectId) -> Option<SelectId> {
     selects.iter().position(|it| it.is_clock() && it.term.as_ref().is_some_and(|term| term.parent == parent))
+}
+
+/// A [`TimeCondition`] keeps the constants that are near `now()`, so the plan depends on them.
+pub(crate) fn pin_constants(filter: &mut Expr, recorder: &Recorder) {
+    if matches!(filter.op, Op::And | Op::Or | Op::Not | Op::Narrowing) {
+        filter.arguments.iter_mut().for_each(|argument| pin_constants(argument, recorder));
+    } else if filter.has(&|op| matches!(op, Op::Now(_))) {
+        recorder.pin_all(filter);
+    }
 }
 
 /// Those of a bound filter, outside its subqueries. It is refused if any tick might move any row.

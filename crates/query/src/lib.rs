@@ -3,7 +3,8 @@
 //! `parse` turns a [`Shape`] into a [`Query`]. `bind` resolves its names and types against the catalog.
 //! `planner` lifts its constants out into [`Params`], and `paths` chooses how its rows are reached. That
 //! leaves a [`Plan`], which everyone with the same query shares. [`sv_expr`] runs a plan's filter on a row, and
-//! `dependencies` says whether a migration has invalidated it.
+//! `dependencies` says whether a migration has invalidated it. A [`Recipe`] gives a plan's constants for other values,
+//! without any of those steps.
 
 mod aggregate;
 mod bind;
@@ -27,6 +28,7 @@ mod permission;
 mod plan;
 mod planner;
 mod query;
+mod recipe;
 mod relations;
 mod scans;
 mod scope;
@@ -46,6 +48,7 @@ pub use paths::client_keys::Charge;
 pub use permission::Permission;
 pub use plan::{AccessPath, Index, Keys, Plan, Select, Term};
 pub use query::{HOW_TO_PAGE, KeyChoice, Query, QueryError, ReplicaMode, Shape, Window};
+pub use recipe::Recipe;
 pub use relations::{Link, MAX_RELATIONS, Related, RelationPlan, RowsPassed};
 pub use screen::Screen;
 pub use sv_expr::{Filter, Origin, Params, RowMemo, SECOND_ROW, SelectId, Subqueries, junction, might_equal};
@@ -56,6 +59,11 @@ use sv_model::value;
 pub type Digest = [u8; 16];
 
 fn digest(value: &impl serde::Serialize) -> Digest {
-    let hash = blake3::hash(&postcard::to_stdvec(value).expect("plain data encodes"));
+    let hash = blake3::hash(&encode(value, Vec::with_capacity(1024)));
     *hash.as_bytes().first_chunk().expect("32 bytes")
+}
+
+/// Appends the value to the bytes.
+fn encode(value: &impl serde::Serialize, bytes: Vec<u8>) -> Vec<u8> {
+    postcard::to_extend(value, bytes).expect("plain data encodes")
 }

@@ -4,10 +4,12 @@
 //! It must never find fewer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use sv_expr::{Comparison, Expr, Function, Op};
 use sv_model::{Axis, Grid, JsonStep, Key, KeyForm, KeySpec, Slot, SortColumn, Table};
 
+use crate::recipe::{List, Recorder, expr_bytes};
 use crate::value::text::Casing;
 use crate::value::{Ty, Value, printed};
 
@@ -20,11 +22,11 @@ const MOST_PATH_NAMES: usize = 16;
 const MOST_PATH_BYTES: usize = 256;
 
 /// One part of a key, with the values that the filter allows for it.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Lookup {
     pub slot: Slot,
     pub form: KeyForm,
-    pub keys: Vec<Key>,
+    pub keys: List,
     /// The number of the constant that lists exactly these keys, if there is one.
     pub constant: Option<usize>,
     /// The place among the conditions of the one that accepts exactly the rows that this finds, if there is one.
@@ -37,42 +39,93 @@ pub struct Lookup {
 
 impl Lookup {
     /// Whether it can be in one key with a part of which a row has many values.
-    pub fn can_be_repeated(&self) -> bool {
-        let mut values = self.keys.iter().flat_map(Key::cells).flatten();
-        self.form.is_multivalued() || values.all(|value| value.len() <= KeySpec::MAX_REPEATED_BYTES)
+    pub fn can_be_repeated(&self, recorder: &Recorder) -> bool {
+        self.form.is_multivalued()
+            || recorder.decide(&[&self.keys], |lists| {
+                let mut values = lists[0].iter().flat_map(Key::cells).flatten();
+                values.all(|value| value.len() <= KeySpec::MAX_REPEATED_BYTES)
+            })
+    }
+
+    /// That of a condition which accepts just the keys of a constant.
+    fn of_list(place: usize, (slot, form): (Slot, KeyForm), constant: usize, keys: List) -> Lookup {
+        let (constant, replaces) = (Some(constant), Some(place));
+        Lookup { slot, form, keys, constant, replaces, is_broad: false, places: vec![place] }
     }
 }
 
-pub struct Recognizer<'a> {
-    pub table: &'a Table,
-    pub constants: &'a [Vec<Key>],
-    /// If the conditions are a window's, the first column of its order.
-    pub leading: Option<&'a SortColumn>,
+/// The lookups of the conditions that list the values of a column. They are of the same kind whatever the values are.
+pub fn plain(conditions: &[&Expr], constants: &[List]) -> Vec<Lookup> {
+    let lookup = |(place, condition): (usize, &&Expr)| {
+        let Op::Member(_, constant) = condition.op else { return None };
+        let column = condition.arguments[0].key_column()?;
+        Some(Lookup::of_list(place, column, constant, constants[constant].without_nulls()))
+    };
+    conditions.iter().enumerate().filter_map(lookup).collect()
+}
+
+/// The lookups for conditions that are joined by AND. If they are a window's, `leading` is the first column of its order.
+pub fn all(
+    conditions: &[&Expr],
+    constants: &[List],
+    (table, leading): (&Arc<Table>, Option<&SortColumn>),
+    recorder: &Recorder,
+) -> Vec<Lookup> {
+    let mut lookups = plain(conditions, constants);
+    let may_have_key = |(_, condition): &(usize, &Expr)| match condition.op {
+        Op::Member(..) => condition.arguments[0].key_column().is_none(),
+        Op::Quantified { .. } | Op::Call(_) | Op::Compare(..) => true,
+        _ => false,
+    };
+    let others = conditions.iter().copied().enumerate().filter(may_have_key);
+    let others = Vec::from_iter(others.map(|(place, condition)| (place, condition.clone())));
+    let mut numbers = Vec::new();
+    others.iter().for_each(|(_, condition)| add_constants(condition, &mut numbers));
+    if numbers.is_empty() {
+        return lookups;
+    }
+    numbers.sort_unstable();
+    recorder.keep(others.iter().map(|(_, condition)| expr_bytes(condition)).sum());
+    let lists = Vec::from_iter(numbers.iter().map(|number| &constants[*number]));
+    let (table, leading) = (table.clone(), leading.cloned());
+    let (derived, keys) = recorder.decide_and_derive(&lists, move |lists| {
+        let recognizer = Recognizer { table: &table, numbers: &numbers, lists, leading: leading.as_ref() };
+        let single = others.iter().filter_map(|(place, condition)| recognizer.lookup(*place, condition));
+        single.chain(recognizer.ranges(&others)).unzip::<_, _, Vec<_>, _>()
+    });
+    lookups.extend(derived.into_iter().zip(keys).map(|(lookup, keys)| Lookup { keys, ..lookup }));
+    // Of two that cost the same, the first is chosen.
+    lookups.sort_by_key(|it| if let KeyForm::Bucket(_) = it.form { usize::MAX } else { it.places[0] });
+    lookups
+}
+
+fn add_constants(expr: &Expr, numbers: &mut Vec<usize>) {
+    if let Op::Constant(_, number) | Op::Member(_, number) = expr.op {
+        numbers.push(number);
+    }
+    expr.arguments.iter().for_each(|argument| add_constants(argument, numbers));
+}
+
+/// Finds the lookups whose kind depends on the constants. Each is returned with its keys beside it.
+struct Recognizer<'a> {
+    table: &'a Table,
+    /// The numbers of the conditions' constants in ascending order, and the keys of each.
+    numbers: &'a [usize],
+    lists: &'a [&'a [Key]],
+    leading: Option<&'a SortColumn>,
 }
 
 impl Recognizer<'_> {
-    /// The lookups for conditions that are joined by AND.
-    pub fn lookups(&self, conditions: &[&Expr]) -> Vec<Lookup> {
-        let single =
-            conditions.iter().enumerate().filter_map(|(place, condition)| self.lookup(place, condition));
-        single.chain(self.ranges(conditions)).collect()
+    fn list(&self, constant: usize) -> &[Key] {
+        self.lists[self.numbers.binary_search(&constant).expect("a condition has it")]
     }
 
-    fn lookup(&self, place: usize, condition: &Expr) -> Option<Lookup> {
+    fn lookup(&self, place: usize, condition: &Expr) -> Option<(Lookup, Vec<Key>)> {
         let (slot, form, texts, is_exact) = match (&condition.op, &condition.arguments[..]) {
             (Op::Member(_, constant), [operand]) => {
-                let keys =
-                    Vec::from_iter(self.constants[*constant].iter().filter(|key| !key.has_null()).cloned());
-                let (slot, form) = operand.key_column().or_else(|| self.computed_text(operand, &keys))?;
-                return Some(Lookup {
-                    slot,
-                    form,
-                    keys,
-                    constant: Some(*constant),
-                    replaces: Some(place),
-                    is_broad: false,
-                    places: vec![place],
-                });
+                let keys = Vec::from_iter(self.list(*constant).iter().filter(|key| !key.has_null()).cloned());
+                let part = self.computed_text(operand, &keys)?;
+                return Some((Lookup::of_list(place, part, *constant, List::default()), keys));
             }
             (Op::Quantified { comparison: Comparison::Equal, all: false, .. }, [item, array]) => {
                 let (ty, item) = self.value(item)?;
@@ -85,15 +138,11 @@ impl Recognizer<'_> {
             _ => return None,
         };
         let keys = texts.iter().map(|text| Key::new([Some(text.as_bytes())])).collect();
-        Some(Lookup {
-            slot,
-            form,
+        let (replaces, places) = (is_exact.then_some(place), vec![place]);
+        Some((
+            Lookup { slot, form, keys: List::default(), constant: None, replaces, is_broad: false, places },
             keys,
-            constant: None,
-            replaces: is_exact.then_some(place),
-            is_broad: false,
-            places: vec![place],
-        })
+        ))
     }
 
     /// A column on the left and a constant on the right. The last part of the result says whether it is exact.
@@ -179,13 +228,13 @@ impl Recognizer<'_> {
     }
 
     /// One lookup for each column that is compared with constants, which has the buckets between its tightest bounds.
-    fn ranges(&self, conditions: &[&Expr]) -> Vec<Lookup> {
+    fn ranges(&self, conditions: &[(usize, Expr)]) -> Vec<(Lookup, Vec<Key>)> {
         let mut ranges = BTreeMap::<Slot, ([f64; 2], Vec<usize>)>::new();
-        for (place, condition) in conditions.iter().enumerate() {
+        for (place, condition) in conditions {
             let Some((slot, is_lower, bound)) = self.bound(condition) else { continue };
             let ([low, high], places) =
                 ranges.entry(slot).or_insert(([f64::NEG_INFINITY, f64::INFINITY], Vec::new()));
-            places.push(place);
+            places.push(*place);
             if is_lower { *low = low.max(bound) } else { *high = high.min(bound) }
         }
         let lookup = |(slot, (range, places)): (Slot, ([f64; 2], Vec<usize>))| {
@@ -211,15 +260,19 @@ impl Recognizer<'_> {
                 return None;
             }
             let is_broad = grid.has_open_end() || spans_over(0.5);
-            Some(Lookup {
-                slot,
-                form: KeyForm::Bucket(grid),
+            let form = KeyForm::Bucket(grid);
+            Some((
+                Lookup {
+                    slot,
+                    form,
+                    keys: List::default(),
+                    constant: None,
+                    replaces: None,
+                    is_broad,
+                    places,
+                },
                 keys,
-                constant: None,
-                replaces: None,
-                is_broad,
-                places,
-            })
+            ))
         };
         ranges.into_iter().filter_map(lookup).collect()
     }
@@ -248,7 +301,7 @@ impl Recognizer<'_> {
 
     fn constant<'e>(&self, expr: &'e Expr) -> Option<(&'e Ty, &str)> {
         let Op::Constant(ty, constant) = &expr.op else { return None };
-        Some((ty, str::from_utf8(self.constants[*constant][0].cells().next()??).ok()?))
+        Some((ty, str::from_utf8(self.list(*constant)[0].cells().next()??).ok()?))
     }
 
     fn value<'e>(&self, expr: &'e Expr) -> Option<(&'e Ty, Value<'_>)> {

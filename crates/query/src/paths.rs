@@ -16,7 +16,8 @@ use sv_expr::{Expr, Op};
 use sv_model::{Column, Key, KeyForm, KeySpec, Slot, SortColumn, Table, TypeKind};
 
 use crate::estimates::{expected_values, fewest_rows, rows, rows_per_key};
-use crate::lookups::{Lookup, Recognizer};
+use crate::lookups::{self, Lookup};
+use crate::recipe::{List, Recorder};
 use crate::value::Allowance;
 use crate::{Charge, Keys, Origin, Select, SelectId, narrowing};
 
@@ -78,11 +79,11 @@ impl Access {
     }
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Clone)]
 enum Source {
     Keys(Keys),
     /// Keys that are not yet among the subscription's constants.
-    Computed(Vec<Key>),
+    Computed(List),
 }
 
 /// The fields are in order of importance.
@@ -116,13 +117,13 @@ enum Purpose {
 }
 
 pub struct AccessPathChooser<'a> {
-    pub table: &'a Table,
+    pub table: &'a Arc<Table>,
     /// Those planned so far, which include the filter's own subqueries.
     pub selects: &'a [Select],
     /// The table of each.
     pub tables: &'a [Arc<Table>],
     /// A path may add one.
-    pub constants: &'a mut Vec<Vec<Key>>,
+    pub constants: &'a mut Vec<List>,
     /// Without them, cost alone decides. A select whose path comes from a claim is added.
     pub origins: Option<&'a mut Origins>,
     /// The columns of the outer table by which the operator lets a client look up anybody's rows.
@@ -133,6 +134,7 @@ pub struct AccessPathChooser<'a> {
     pub leading: Option<&'a SortColumn>,
     /// If this is used up, the choice must be discarded.
     pub allowance: &'a Allowance,
+    pub recorder: &'a Recorder,
 }
 
 impl AccessPathChooser<'_> {
@@ -157,7 +159,7 @@ impl AccessPathChooser<'_> {
             Some(access) => self.ways(access),
             None => vec![(
                 KeySpec::default(),
-                self.constant(if is_false { Vec::new() } else { vec![Key::default()] }),
+                self.constant(List::fixed(if is_false { Vec::new() } else { vec![Key::default()] })),
             )],
         };
         let routes = match is_outer {
@@ -179,11 +181,26 @@ impl AccessPathChooser<'_> {
             constants.take_if(|it| it.cost.is_unselective);
         }
         let route = |route: Access| match access {
-            Some(access) if access.ways == route.ways => paths.to_vec(),
+            Some(access) if self.have_same_ways(access, &route) => paths.to_vec(),
             _ => self.ways(&route),
         };
         let routes: Vec<_> = best.into_iter().flatten().map(route).collect();
         if routes.is_empty() { vec![paths.to_vec()] } else { routes }
+    }
+
+    fn have_same_ways(
+        &self,
+        Access { ways: ours, .. }: &Access,
+        Access { ways: theirs, .. }: &Access,
+    ) -> bool {
+        ours.iter().map(|(by, _)| by).eq(theirs.iter().map(|(by, _)| by))
+            && ours.iter().zip(theirs).all(|((_, ours), (_, theirs))| match (ours, theirs) {
+                (Source::Keys(ours), Source::Keys(theirs)) => ours == theirs,
+                (Source::Computed(ours), Source::Computed(theirs)) => {
+                    self.recorder.decide(&[ours, theirs], |lists| lists[0] == lists[1])
+                }
+                _ => false,
+            })
     }
 
     /// Ways with the same columns and constant keys become one.
@@ -207,16 +224,16 @@ impl AccessPathChooser<'_> {
         if let [Source::Keys(keys)] = sources {
             return *keys;
         }
-        let keys = sources.iter().flat_map(|source| match source {
-            Source::Keys(Keys::Constant(constant)) => self.constants[*constant].clone(),
+        let lists = sources.iter().map(|source| match source {
+            Source::Keys(Keys::Constant(constant)) => &self.constants[*constant],
             Source::Keys(Keys::Values(_)) => unreachable!("a subquery's values are not merged"),
-            Source::Computed(keys) => keys.clone(),
+            Source::Computed(keys) => keys,
         });
-        let keys = keys.collect();
+        let keys = self.recorder.concatenate(&Vec::from_iter(lists));
         self.constant(keys)
     }
 
-    fn constant(&mut self, keys: Vec<Key>) -> Keys {
+    fn constant(&mut self, keys: List) -> Keys {
         self.constants.push(keys);
         Keys::Constant(self.constants.len() - 1)
     }
@@ -227,8 +244,7 @@ impl AccessPathChooser<'_> {
 
     /// All the lookups of a conjunction as one key, and each of its other conditions that has a path of its own.
     fn alternatives(&self, conditions: &[&Expr], purpose: Purpose) -> Vec<Access> {
-        let lookups = Recognizer { table: self.table, constants: self.constants, leading: self.leading }
-            .lookups(conditions);
+        let lookups = lookups::all(conditions, self.constants, (self.table, self.leading), self.recorder);
         let others = conditions.iter().enumerate().filter_map(|(place, it)| self.access(place, it, purpose));
         self.composite(lookups, conditions, purpose).into_iter().chain(others).collect()
     }
@@ -237,7 +253,7 @@ impl AccessPathChooser<'_> {
         let truth = |column: &Expr, text: &[u8]| {
             Some((
                 KeySpec(vec![column.key_column()?]),
-                Source::Computed(vec![Key::new([Some(text)])]),
+                Source::Computed(List::fixed(vec![Key::new([Some(text)])])),
                 Kind::Equality,
             ))
         };
@@ -311,15 +327,15 @@ impl AccessPathChooser<'_> {
             let count = |test: fn(&KeyForm) -> bool| {
                 chosen.iter().chain([&lookup]).filter(|it| test(&it.form)).count()
             };
-            let combinations =
-                chosen.iter().map(|it| it.keys.len()).fold(lookup.keys.len(), usize::saturating_mul);
-            let longest = chosen.iter().map(|it| it.keys.len()).max().unwrap_or(0);
+            let parts = || chosen.iter().chain([&lookup]);
             if is_cheap
-                && combinations <= MAX_COMBINATIONS.max(longest)
-                && count(KeyForm::is_multivalued)
-                    <= usize::from(chosen.iter().chain([&lookup]).all(Lookup::can_be_repeated))
                 && count(|form| matches!(form, KeyForm::Bucket(_))) <= 2
                 && !chosen.iter().any(|it| (it.slot, &it.form) == (lookup.slot, &lookup.form))
+                && match count(KeyForm::is_multivalued) {
+                    0 => true,
+                    count => count == 1 && parts().all(|it| it.can_be_repeated(self.recorder)),
+                }
+                && self.recorder.decide(&Vec::from_iter(parts().map(|it| &it.keys)), has_few_combinations)
             {
                 whole.cost = whole.cost.together_with(access.cost);
                 whole.replaces.extend(access.replaces);
@@ -329,24 +345,17 @@ impl AccessPathChooser<'_> {
         if chosen.len() > 1 {
             // The order of the conditions in the query must not make another arrangement.
             chosen.sort_by(|a, b| (a.slot, &a.form).cmp(&(b.slot, &b.form)));
-            let keys = chosen.iter().try_fold(vec![Key::default()], |keys, it| self.extended(keys, it))?;
+            let keys = self.recorder.try_derive(
+                &Vec::from_iter(chosen.iter().map(|it| &it.keys)),
+                self.allowance,
+                combinations,
+            )?;
             whole.ways = vec![(
                 KeySpec(chosen.into_iter().map(|it| (it.slot, it.form)).collect()),
                 Source::Computed(keys),
             )];
         }
         Some(whole)
-    }
-
-    /// Each of the keys with each of the lookup's as one more part. It is `None` if that is too much work.
-    fn extended(&self, keys: Vec<Key>, lookup: &Lookup) -> Option<Vec<Key>> {
-        let bytes =
-            |keys: &[Key]| keys.iter().map(|key| Allowance::ITEM + key.encoded().len()).sum::<usize>();
-        self.allowance.spend(bytes(&keys) * lookup.keys.len() + bytes(&lookup.keys) * keys.len()).ok()?;
-        let with_each = |key: &Key| {
-            Vec::from_iter(lookup.keys.iter().map(|part| Key::new(key.cells().chain(part.cells()))))
-        };
-        Some(keys.iter().flat_map(with_each).collect())
     }
 
     fn alone(&self, lookup: &Lookup, column: &Column, conditions: &[&Expr], purpose: Purpose) -> Access {
@@ -435,6 +444,22 @@ impl Cost {
         let kind = if self.is_unselective && !other.is_unselective { other.kind } else { self.kind };
         Cost { is_unselective, kind, distinct: Reverse(distinct), ..self }
     }
+}
+
+/// Whether the last list may be multiplied into the others.
+fn has_few_combinations(lists: &[&[Key]]) -> bool {
+    let longest = lists[..lists.len() - 1].iter().map(|keys| keys.len()).max().unwrap_or(0);
+    lists.iter().map(|keys| keys.len()).fold(1, usize::saturating_mul) <= MAX_COMBINATIONS.max(longest)
+}
+
+/// Every key that has one part from each list. It is `None` if that is too much work.
+fn combinations(lists: &[&[Key]], allowance: &Allowance) -> Option<Vec<Key>> {
+    let bytes = |keys: &[Key]| keys.iter().map(|key| Allowance::ITEM + key.encoded().len()).sum::<usize>();
+    lists.iter().try_fold(vec![Key::default()], |keys, parts| {
+        allowance.spend(bytes(&keys) * parts.len() + bytes(parts) * keys.len()).ok()?;
+        let pairs = keys.iter().flat_map(|key| parts.iter().map(move |part| (key, part)));
+        Some(pairs.map(|(key, part)| Key::new(key.cells().chain(part.cells()))).collect())
+    })
 }
 
 fn distinct(table: &Table, column: &Column) -> Option<u64> {

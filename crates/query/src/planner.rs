@@ -5,17 +5,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
-use sv_expr::{Expr, Function, Op};
+use sv_expr::{Expr, Function, ListPart, Op};
 use sv_model::{Clock, Column, Key, KeyForm, KeySpec, Order, Position, Slot, SortColumn, SortType, Table};
 
 use crate::dependencies::{Dependencies, description};
 use crate::parse::Checked;
 use crate::paths::client_keys::push_into_subqueries;
 use crate::paths::{AccessPathChooser, Choice, Origins};
+use crate::recipe::{List, Recorder};
 use crate::value::{Allowance, TOO_MUCH_WORK, Ty};
 use crate::{
-    AccessPath, Charge, Index, Keys, Origin, Params, Plan, Query, ReplicaMode, Select, SelectId, Term, clock,
-    digest, narrowing,
+    AccessPath, Charge, Index, Keys, Origin, Params, Plan, Query, ReplicaMode, Select, SelectId, Term,
+    TimeCondition, clock, digest, narrowing,
 };
 
 /// The parser allows fewer subqueries than this, but `BETWEEN` and `IN` repeat their operand with any that it
@@ -26,7 +27,7 @@ const MAX_SELECTS: usize = 33;
 const MAX_NODES: usize = 10_000;
 /// The fixed part of a filter is tested without an allowance, so it may read a value only this many times.
 const MAX_FIXED_READS: usize = 32;
-const MAX_PARAMS_BYTES: usize = 2 << 20;
+pub const MAX_PARAMS_BYTES: usize = 2 << 20;
 
 /// Makes the plan. `dependencies` has what binding took from the catalog, and planning adds to it.
 pub fn plan(
@@ -36,17 +37,18 @@ pub fn plan(
     (filter, of_client): (Expr, Option<Expr>),
     dependencies: Dependencies,
     uses_collation_report: bool,
-    allowance: &Allowance,
+    (allowance, recorder): (&Allowance, &Recorder),
 ) -> Checked<(Plan, Params)> {
     let lookup_columns = query.lookup_columns(&table)?;
     let outer = (&table, &lookup_columns[..], clock);
-    let planner = plan_selects(query, outer, window.as_ref(), (filter, of_client), dependencies, allowance);
+    let planner =
+        plan_selects(query, outer, window.as_ref(), (filter, of_client), dependencies, (allowance, recorder));
     if allowance.left() == 0 {
         return Err(TOO_MUCH_WORK.to_string());
     } else if let Some(refusal) = planner.refusal {
         return Err(refusal);
     }
-    let Planner { mut selects, tables, mut constants, nodes, mut dependencies, charges, .. } = planner;
+    let Planner { mut selects, tables, constants, nodes, mut dependencies, charges, .. } = planner;
     let may_fail = |it: &Expr| it.op != Op::Narrowing && it.has(&|op| matches!(op, Op::Call(_)));
     let hides_failing_rows =
         query.is_named() && selects.iter().flat_map(|it| narrowing::conjuncts(&it.varying)).any(may_fail);
@@ -55,8 +57,7 @@ pub fn plan(
         Charge::Nothing if query.has_client_params() => Charge::Bytes,
         charge => charge,
     };
-    constants.extend(query.limit().map(|limit| vec![Key::new([Some(limit.to_string().as_bytes())])]));
-    let params = Params::new(constants);
+    let params = recorder.params(constants, query.limit());
     if selects.len() > MAX_SELECTS || nodes > MAX_NODES || params.bytes() > MAX_PARAMS_BYTES {
         return Err("the filter is too large: use fewer terms and subqueries, or shorter lists".into());
     } else if query.max_constant_bytes().is_some_and(|most| params.bytes() > most) {
@@ -162,7 +163,7 @@ fn plan_selects<'a>(
     window: Option<&Order>,
     (filter, of_client): (Expr, Option<Expr>),
     dependencies: Dependencies,
-    allowance: &'a Allowance,
+    (allowance, recorder): (&'a Allowance, &'a Recorder),
 ) -> Planner<'a> {
     let has_client = query.has_client_params() || of_client.is_some();
     let attempt = |filter, dependencies, may_look_up_hidden_rows| {
@@ -176,6 +177,7 @@ fn plan_selects<'a>(
             dependencies,
             leading: window.map(|order| order.columns[0].clone()),
             allowance,
+            recorder,
             lookup_columns,
             may_look_up_hidden_rows,
             charges,
@@ -275,10 +277,11 @@ fn slots(spec: &KeySpec) -> impl Iterator<Item = Slot> {
 
 struct Planner<'a> {
     allowance: &'a Allowance,
+    recorder: &'a Recorder,
     dependencies: Dependencies,
     selects: Vec<Select>,
     tables: Vec<Arc<Table>>,
-    constants: Vec<Vec<Key>>,
+    constants: Vec<List>,
     nodes: usize,
     /// Who chose each constant. It is tracked only if the client chose a parameter, since it affects no other
     /// plan.
@@ -308,10 +311,7 @@ impl Planner<'_> {
         let mut reads: BTreeSet<Slot> = filter.columns().into_iter().map(|(_, slot)| slot).collect();
         reads.extend(table.primary_key.iter().filter(|_| needs_two_rows));
         self.dependencies.on(table.id).read.extend(reads.iter().copied().chain(slots(&output)));
-        let timed = self.clock.map_or(Ok(Vec::new()), |_| {
-            crate::local_time::check(&filter).and_then(|()| clock::conditions(&filter, table))
-        });
-        let timed = timed.map_err(|refusal| self.refusal = Some(refusal)).unwrap_or_default();
+        let timed = self.time_conditions(&mut filter, table);
         // A select is numbered before its subqueries. Its access paths are chosen after theirs, which they
         // depend on.
         self.tables.push(table.clone());
@@ -341,7 +341,9 @@ impl Planner<'_> {
             .split(&Op::And)
             .into_iter()
             .partition(|it| is_fixed(it) && fits(it).is_some());
-        let Planner { selects, tables, constants, origins, leading, allowance, lookup_columns, .. } = self;
+        let Planner {
+            selects, tables, constants, origins, leading, allowance, recorder, lookup_columns, ..
+        } = self;
         let leading = leading.as_ref().filter(|_| id == Plan::OUTER);
         let Choice { paths, keyed, replaced, routes, charge } = AccessPathChooser {
             table,
@@ -353,6 +355,7 @@ impl Planner<'_> {
             may_look_up_hidden_rows: self.may_look_up_hidden_rows,
             leading,
             allowance,
+            recorder,
         }
         .choose(id, &fixed, &varying);
         let keyed = keyed && !needs_two_rows;
@@ -419,6 +422,15 @@ impl Planner<'_> {
         id
     }
 
+    fn time_conditions(&mut self, filter: &mut Expr, table: &Table) -> Vec<TimeCondition> {
+        if self.clock.is_none() {
+            return Vec::new();
+        }
+        clock::pin_constants(filter, self.recorder);
+        let timed = crate::local_time::check(filter).and_then(|()| clock::conditions(filter, table));
+        timed.map_err(|refusal| self.refusal = Some(refusal)).unwrap_or_default()
+    }
+
     /// Replaces each constant with a reference to the parameters, and each subquery with a reference to its
     /// select. `positive` says that only `AND` and `OR` enclose the expression.
     fn lift(&mut self, expr: &mut Expr, select: SelectId, positive: bool) {
@@ -443,14 +455,14 @@ impl Planner<'_> {
                 if let Some(origins) = &mut self.origins {
                     origins.constants.insert(self.constants.len(), origin);
                 }
-                self.constants.push(vec![Key::new([Some(text.as_bytes())])]);
+                self.constants.push(self.recorder.scalar(&text, expr.place.take()));
                 Op::Constant(ty, self.constants.len() - 1)
             }
-            Op::List(ty, keys, origin) => {
+            Op::List(ty, parts, origin) => {
                 if let Some(origins) = &mut self.origins {
                     origins.constants.insert(self.constants.len(), origin);
                 }
-                self.constants.push(keys);
+                self.constants.push(self.recorder.join(parts));
                 Op::Member(ty, self.constants.len() - 1)
             }
             Op::Subquery(subquery) => {
@@ -477,8 +489,8 @@ impl Planner<'_> {
     fn clock_for(&mut self, parent: SelectId) -> SelectId {
         clock::clock_among(&self.selects, parent).unwrap_or_else(|| {
             let id = Expr::new(Op::Column { relation: 0, slot: Clock::ID, ty: Ty::Int8 }, []);
-            let filter =
-                Expr::new(Op::List(Ty::Int8, vec![Key::new([Some(Clock::ONLY_ID)])], Origin::Author), [id]);
+            let only = ListPart { keys: vec![Key::new([Some(Clock::ONLY_ID)])], place: None };
+            let filter = Expr::new(Op::List(Ty::Int8, vec![only], Origin::Author), [id]);
             let (table, output) =
                 (self.clock.expect("the parser has noted now()"), vec![(Clock::READING, KeyForm::Verbatim)]);
             let term = Term { parent, index: None, positive: false, listed: 0 };

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sv_model::{Catalog, Clock, Order, Position, Revision, Slot, Table, TableName};
 
-use crate::bind::ZoneUse;
+use crate::bind::{Binding, ZoneUse};
 use crate::dependencies::Dependencies;
 use crate::parse::{self, AggregateSyntax, Node};
+use crate::recipe::{self, Recipe, Recorder};
 use crate::value::Allowance;
 use crate::{
     Aggregate, Collations, Grouping, Narrowing, OrderBy, Origin, Params, Permission, Plan, bind, narrowing,
@@ -67,9 +68,87 @@ impl Shape {
             + related.sum::<usize>()
     }
 
+    /// All that decides its plan apart from its values, which are those of its parameters and its limit. It is good only
+    /// for telling shapes apart in one process.
+    pub fn text(&self) -> Vec<u8> {
+        // A new field must be written, or be named here.
+        fn write(shape: &Shape, text: Vec<u8>) -> Vec<u8> {
+            let Shape {
+                table,
+                filter,
+                params,
+                origins,
+                columns,
+                replica,
+                window,
+                grouping,
+                permission,
+                narrowing,
+                lookup_columns,
+                relations,
+                name: _,
+            } = shape;
+            let narrowing = narrowing.as_deref().map(|Narrowing { filter, params, queryable_columns }| {
+                (filter, Numbers(params), queryable_columns)
+            });
+            let order = window.as_ref().map(|Window { order_by, limit: _ }| order_by);
+            let own = (table, filter, Numbers(params), origins, columns, replica, permission, lookup_columns);
+            let text = crate::encode(&(narrowing, order, grouping, own, relations.len()), text);
+            // A relation's limit decides whether it may be `one`.
+            relations.iter().fold(text, |text, Related { link, shape }| {
+                write(shape, crate::encode(&(link, shape.window.as_ref().map(|it| it.limit)), text))
+            })
+        }
+        write(self, Vec::with_capacity(1024))
+    }
+
+    fn trimmed_filter(&self) -> Option<&str> {
+        self.filter.as_deref().map(str::trim_ascii).filter(|text| !text.is_empty())
+    }
+
     /// Whether one of its values is a claim of a token.
     pub fn has_claims(&self) -> bool {
         self.origins.values().any(|origin| origin.is_claim())
+    }
+}
+
+/// Which parameters have values.
+struct Numbers<'a>(&'a BTreeMap<u32, String>);
+
+impl Serialize for Numbers<'_> {
+    fn serialize<S: serde::Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        output.collect_seq(self.0.keys())
+    }
+}
+
+/// The parts of a shape that are parsed before they are hashed.
+pub(crate) struct Names {
+    table: TableName,
+    columns: Option<BTreeSet<String>>,
+}
+
+impl Names {
+    /// Makes [`Query::hash`], given that of each relation.
+    pub fn hash(&self, shape: &Shape, relations: impl Iterator<Item = u64>) -> u64 {
+        let is_full = shape.replica == ReplicaMode::Full;
+        let digest =
+            crate::digest(&(&self.table, shape.trimmed_filter(), &shape.params, &self.columns, is_full));
+        // A window is hashed only if there is one, so that the handles of other shapes stay as they were.
+        let digest =
+            shape.window.as_ref().map_or(digest, |it| crate::digest(&(digest, &it.order_by, it.limit)));
+        let of_client = shape.narrowing.as_ref().filter(|it| it.filter.is_some());
+        let digest =
+            of_client.map_or(digest, |it| crate::digest(&("narrowed", digest, &it.filter, &it.params)));
+        let relations = shape.relations.iter().zip(relations);
+        let digest = relations.fold(digest, |all, (it, hash)| crate::digest(&(all, &it.link, hash)));
+        let digest = (shape.grouping.as_ref())
+            .map_or(digest, |it| crate::digest(&("grouped", digest, &it.group_by, &it.select)));
+        u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"))
+    }
+
+    pub fn bytes(&self) -> usize {
+        let columns = self.columns.iter().flatten().map(|name| 2 * size_of::<String>() + name.len());
+        size_of::<Names>() + columns.sum::<usize>()
     }
 }
 
@@ -185,22 +264,13 @@ impl Query {
         let table = parse::table(&shape.table).map_err(QueryError::about("table"))?;
         let columns =
             shape.columns.as_deref().map(parse::columns).transpose().map_err(QueryError::about("columns"))?;
-        let text = shape.filter.as_deref().map(str::trim_ascii).filter(|text| !text.is_empty());
-        let digest =
-            crate::digest(&(&table, text, &shape.params, &columns, shape.replica == ReplicaMode::Full));
-        // A window is hashed only if there is one, so that the handles of other shapes stay as they were.
-        let digest =
-            shape.window.as_ref().map_or(digest, |it| crate::digest(&(digest, &it.order_by, it.limit)));
         let of_client = shape.narrowing.as_ref().filter(|it| it.filter.is_some());
-        let digest =
-            of_client.map_or(digest, |it| crate::digest(&("narrowed", digest, &it.filter, &it.params)));
         let of_client = of_client.map(|it| narrowing::parse(it.filter.as_deref(), &it.params)).transpose()?;
         let (of_client, client_reads_clock) = of_client.unzip();
         let lookup_columns = shape.lookup_columns.as_deref().map(parse::columns).transpose();
         let window =
             shape.window.as_ref().map(|it| Ok((OrderBy::parse(&it.order_by)?, it.limit))).transpose()?;
         let relations = relations::parse(&shape.relations)?;
-        let digest = relations.iter().fold(digest, |all, (link, it)| crate::digest(&(all, link, it.hash())));
         if shape.grouping.is_some() && window.is_some() {
             let message = "an aggregate takes no `order_by` or `limit`: sort its groups in the client".into();
             return Err(QueryError { parameter: "limit", message });
@@ -208,11 +278,11 @@ impl Query {
             let message = "an aggregate has no related rows: ask for those in a query of their own".into();
             return Err(QueryError { parameter: "include", message });
         }
-        let digest = (shape.grouping.as_ref())
-            .map_or(digest, |it| crate::digest(&("grouped", digest, &it.group_by, &it.select)));
-        let hash = u64::from_le_bytes(*digest.first_chunk().expect("16 bytes"));
-        let mut tables = vec![table];
-        let (filter, reads_clock) = parse::filter(text.unwrap_or("true"), shape, &mut tables)?;
+        let names = Names { table, columns };
+        let hash = names.hash(shape, relations.iter().map(|(_, query)| query.hash()));
+        let mut tables = vec![names.table];
+        let (filter, reads_clock) =
+            parse::filter(shape.trimmed_filter().unwrap_or("true"), shape, &mut tables)?;
         let has_client_params = shape.origins.values().any(|origin| *origin == Origin::Client);
         Ok(Query(Arc::new(Parsed {
             tables,
@@ -220,7 +290,7 @@ impl Query {
             filter,
             filter_bytes: shape.filter_bytes(),
             max_constant_bytes: shape.max_constant_bytes(),
-            columns,
+            columns: names.columns,
             replica: shape.replica,
             window,
             aggregate: shape.grouping.as_deref().map(parse::aggregate).transpose()?,
@@ -293,9 +363,18 @@ impl Query {
     /// Binds and plans the query. The result depends only on the query, the catalog's tables and the orders of
     /// text, so every node that has those makes the same plan.
     pub fn plan(&self, catalog: &Catalog, collations: &Collations) -> Result<(Plan, Params), QueryError> {
-        let own = self.plan_own_rows(catalog, collations)?;
+        self.plan_recorded(catalog, collations, &Rc::default())
+    }
+
+    fn plan_recorded(
+        &self,
+        catalog: &Catalog,
+        collations: &Collations,
+        recorder: &Rc<Recorder>,
+    ) -> Result<(Plan, Params), QueryError> {
+        let own = self.plan_own_rows(catalog, collations, recorder)?;
         own.0.check_clients_times().map_err(QueryError::about("where"))?;
-        let planned = relations::plan(own, &self.0.relations, catalog, collations)?;
+        let planned = relations::plan(own, &self.0.relations, catalog, collations, recorder)?;
         match planned.0.replicated_table_beside_clock(catalog) {
             Some(table) => Err(QueryError::about("where")(format!(
                 "now() cannot be used with {}, since replication writes to it and those commits have no time by this \
@@ -310,6 +389,7 @@ impl Query {
         &self,
         catalog: &Catalog,
         collations: &Collations,
+        recorder: &Rc<Recorder>,
     ) -> Result<(Plan, Params), QueryError> {
         let find = |(place, name): (usize, &TableName)| {
             let missing = QueryError::about(if place == 0 { "table" } else { "where" });
@@ -323,7 +403,8 @@ impl Query {
         let mut columns = allowed.clone();
 
         let mut dependencies = Dependencies::new(&tables);
-        let aggregate = self.bind_aggregate(&tables[0], &mut columns, collations, &mut dependencies)?;
+        let aggregate =
+            self.bind_aggregate(&tables[0], &mut columns, collations, &mut dependencies, recorder)?;
         let outer = dependencies.on(tables[0].id);
         outer.returned.extend(&columns);
         outer.returns_all = !self.lists_columns() && aggregate.is_none();
@@ -349,11 +430,14 @@ impl Query {
         }
         let allowance =
             Rc::new(Allowance::new(PLANNING_STEPS + PLANNING_STEPS_PER_BYTE * self.0.filter_bytes));
-        bind::filter(&self.0.filter, &tables, collations, &mut dependencies, allowance.clone())
+        let (steps, binding) = (allowance.left(), |is_clients| {
+            Binding::recorded(allowance.clone(), recorder.clone(), is_clients)
+        });
+        bind::filter(&self.0.filter, &tables, collations, &mut dependencies, binding(false))
             .and_then(|filter| {
                 let of_client = self.0.narrowing.as_ref().and_then(|it| it.filter.as_ref());
                 let bind =
-                    |node| bind::filter(node, &[visible], collations, &mut dependencies, allowance.clone());
+                    |node| bind::filter(node, &[visible], collations, &mut dependencies, binding(true));
                 let of_client = of_client.map(bind).transpose()?;
                 if of_client.as_ref().is_some_and(|it| it.size() > narrowing::MAX_NODES) {
                     return Err(
@@ -375,8 +459,14 @@ impl Query {
                     (filter, of_client),
                     dependencies,
                     used_report,
-                    &allowance,
+                    (&allowance, recorder),
                 )
+            })
+            .inspect(|_| {
+                // Other values may add all that a recipe spends on them, and must not use up the allowance either.
+                if steps - allowance.left() + recipe::MAX_STEPS >= PLANNING_STEPS {
+                    recorder.give_up();
+                }
             })
             .map(|(plan, params)| (plan.aggregated(aggregate), params))
             .map_err(QueryError::about("where"))
@@ -389,6 +479,7 @@ impl Query {
         columns: &mut Vec<Slot>,
         collations: &Collations,
         dependencies: &mut Dependencies,
+        recorder: &Recorder,
     ) -> Result<Option<Aggregate>, QueryError> {
         let Some(syntax) = &self.0.aggregate else { return Ok(None) };
         let visible = Arc::new(narrowing::visible_part(table, columns, None)?);
@@ -398,6 +489,7 @@ impl Query {
         if self.0.max_constant_bytes.is_some_and(|most| list_bytes > most) {
             return Err(QueryError { parameter: "select", message: crate::footprint::OUTGROWN.into() });
         }
+        recorder.note_constant_bytes(list_bytes);
         columns.retain(|slot| aggregate.reads.contains(slot) || table.primary_key.contains(slot));
         Ok(Some(aggregate))
     }
@@ -410,8 +502,36 @@ impl Query {
         catalog: &Catalog,
         collations: &Collations,
     ) -> Result<(Plan, Params), QueryError> {
+        self.plan_before_recorded((position, keys), catalog, collations, &Rc::default())
+    }
+
+    /// The same, with a recipe for other values if it can make one.
+    pub fn plan_with_recipe(
+        &self,
+        position: Option<Position>,
+        keys: KeyChoice,
+        catalog: &Catalog,
+        collations: &Collations,
+    ) -> Result<(Plan, Params, Option<Recipe>), QueryError> {
+        // Which keys are other than the best depends on a second plan.
+        let recorder =
+            Rc::new(if keys == KeyChoice::Other { Recorder::default() } else { Recorder::start() });
+        let (plan, params) = self.plan_before_recorded((position, keys), catalog, collations, &recorder)?;
+        let queries = [self].into_iter().chain(self.0.relations.iter().map(|(_, query)| query));
+        let names =
+            queries.map(|Query(it)| Names { table: it.tables[0].clone(), columns: it.columns.clone() });
+        Ok((plan, params, recorder.finish(names.collect())))
+    }
+
+    fn plan_before_recorded(
+        &self,
+        (position, keys): (Option<Position>, KeyChoice),
+        catalog: &Catalog,
+        collations: &Collations,
+        recorder: &Rc<Recorder>,
+    ) -> Result<(Plan, Params), QueryError> {
         if (position, keys) == (None, KeyChoice::Any) {
-            return self.plan(catalog, collations);
+            return self.plan_recorded(catalog, collations, recorder);
         }
         let mut avoided = Vec::new();
         if keys == KeyChoice::Other {
@@ -433,7 +553,7 @@ impl Query {
             }
             (id, Arc::new(table))
         });
-        self.plan(
+        self.plan_recorded(
             &Catalog {
                 tables: tables.collect(),
                 zone: catalog.zone.clone(),
@@ -441,6 +561,7 @@ impl Query {
                 ..Catalog::default()
             },
             collations,
+            recorder,
         )
     }
 

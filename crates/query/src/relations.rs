@@ -5,6 +5,7 @@
 
 mod implied;
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -13,8 +14,9 @@ use sv_model::{
     Table,
 };
 
-use self::implied::is_implied;
+use self::implied::{Sides, is_implied};
 use crate::bind::has_own_form;
+use crate::recipe::Recorder;
 use crate::value::Ty;
 use crate::{
     AccessPath, Charge, Collations, Index, Keys, Params, Plan, Query, QueryError, Select, SelectId, Shape,
@@ -66,11 +68,20 @@ impl RelationPlan {
             && plan.is_same_as(&other.plan)
     }
 
-    /// Empties the constants of the implied subqueries, so that users who differ only in those can share their related rows.
-    fn used(&self, params: &Params) -> Params {
-        let is_implied =
-            |number| self.implied.iter().any(|id| self.plan.selects[*id].constants.contains(&number));
-        params.only(&Vec::from_iter((0..params.all().len()).filter(|number| !is_implied(*number))))
+    /// A function from the constants of the relation's shape to its own. The new access paths get their keys from rows, so
+    /// they name a list that is empty, and a limit stays last. The constants of the implied subqueries are emptied, so that
+    /// users who differ only in those can share their related rows.
+    fn used(&self) -> impl Fn(&Params) -> Params + use<> {
+        let implied = Vec::from_iter(self.implied.iter().map(|id| self.plan.selects[*id].constants.clone()));
+        let limits = usize::from(self.plan.window.is_some());
+        move |params| {
+            let copy = |(number, keys): (usize, &[Key])| {
+                if implied.iter().any(|it| it.contains(&number)) { Vec::new() } else { keys.to_vec() }
+            };
+            let mut lists = Vec::from_iter(params.all().iter().map(|keys| &**keys).enumerate().map(copy));
+            lists.insert(lists.len() - limits, Vec::new());
+            Params::new(lists)
+        }
     }
 
     /// No row is looked up by a subquery's values, so only the access paths need any.
@@ -153,11 +164,12 @@ pub(crate) fn plan(
     relations: &[(Link, Query)],
     catalog: &Catalog,
     collations: &Collations,
+    recorder: &Rc<Recorder>,
 ) -> Result<(Plan, Params), QueryError> {
-    let mut constants = Vec::new();
+    let mut constants = vec![own_params];
     for (link, query) in relations {
         let (mut plan, params) =
-            query.plan_own_rows(catalog, collations).map_err(|error| invalid(link, error))?;
+            query.plan_own_rows(catalog, collations, recorder).map_err(|error| invalid(link, error))?;
         let [parent_key, by] =
             bind(link, outer.of_relation(link.parent), &plan).map_err(|error| invalid(link, error))?;
         if link.is_one && plan.limit(&params) != Some(1) && !is_unique(&plan.table, &by) {
@@ -165,8 +177,13 @@ pub(crate) fn plan(
             let (rows, table) = (QueryError::SEVERAL_ROWS, &plan.table.name);
             return Err(invalid(link, format!("{rows} of {table} may match: {advice}")));
         }
-        let of_parent = link.parent.checked_sub(1).map_or(&own_params, |index| &constants[index]);
-        let sides = [(outer.of_relation(link.parent), of_parent), (&plan, &params)];
+        let no_keys = Keys::Constant(params.all().len() - usize::from(plan.window.is_some()));
+        let (parent, own) = (link.parent, constants.len());
+        constants.push(params);
+        let are_equal = |ours, theirs| {
+            recorder.decide_by_params(&constants, move |all| all[parent].list(ours) == all[own].list(theirs))
+        };
+        let sides = Sides { parent: outer.of_relation(parent), related: &plan, are_equal: &are_equal };
         let subqueries = 1..plan.selects.len();
         let implied =
             Vec::from_iter(subqueries.clone().filter(|id| is_implied(*id, sides, [&parent_key, &by])));
@@ -176,12 +193,6 @@ pub(crate) fn plan(
                 plan.selects[id].paths.clear();
             }
         }
-        // The new access paths get their keys from rows, so they name a list that is empty. A limit stays last.
-        let mut lists = Vec::from_iter(params.all().iter().map(|list| list.to_vec()));
-        let empty = lists.len() - usize::from(plan.window.is_some());
-        lists.insert(empty, Vec::new());
-        constants.push(Params::new(lists));
-        let no_keys = Keys::Constant(empty);
         let looked_up = Vec::from_iter(subqueries.filter(|it| is_looked_up(&plan, *it, &outer)));
         for &id in &looked_up {
             let Select { output, reads, .. } = plan.selects[id].clone();
@@ -215,8 +226,10 @@ pub(crate) fn plan(
             implied,
         });
     }
-    let constants = outer.relations.iter().zip(&constants).map(|(it, params)| it.used(params)).collect();
-    Ok((outer, own_params.with_relations(constants)))
+    for (number, relation) in (1..).zip(&outer.relations) {
+        recorder.replace_params(&mut constants, number, relation.used());
+    }
+    Ok((outer, constants.remove(0).with_relations(constants)))
 }
 
 /// Whether earlier builds could give the relation wrong rows, because equal primary keys can have different texts. A new

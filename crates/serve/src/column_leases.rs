@@ -46,6 +46,12 @@ impl ColumnLeases {
         })
     }
 
+    /// When the first of these columns' leases ends.
+    pub fn expiry(&self, columns: impl Iterator<Item = ColumnId>) -> Option<Instant> {
+        let leases = self.leases.lock();
+        columns.map(|id| leases.get(&id).map(|lease| lease.expires)).min()?
+    }
+
     /// Asks ingest to keep the columns in the log, and to restore any that it has omitted.
     pub async fn confirm(
         &self,

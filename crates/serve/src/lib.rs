@@ -65,6 +65,7 @@ mod state;
 mod subscription;
 mod tail;
 mod tail_writer;
+mod templates;
 mod timeline;
 mod upkeep;
 mod wire;

@@ -6,10 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use sv_model::{Catalog, ColumnId, Epoch, Position, SourceHistory};
+use parking_lot::Mutex;
+use sv_model::{Catalog, ColumnId, Epoch, SourceHistory};
 use sv_ports::{IngestError, Outage};
 use sv_query::{
-    CollationChoice, Collations, Digest, HOW_TO_PAGE, KeyChoice, Params, Plan, Query, QueryError, Shape,
+    CollationChoice, Collations, Digest, HOW_TO_PAGE, KeyChoice, Params, Plan, Query, QueryError, Recipe,
+    Shape,
 };
 use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -21,6 +23,8 @@ use crate::node::Node;
 use crate::refusal::Refusal;
 use crate::shared::Shared;
 use crate::state::State;
+pub(crate) use crate::templates::Planned;
+use crate::templates::Templates;
 
 const SHORT_FILTER_BYTES: usize = 1024;
 const CONCURRENT_LONG_FILTERS: usize = 2;
@@ -67,19 +71,15 @@ struct Parsed {
     _under_way: Arc<()>,
 }
 
-/// A query whose tables have joined, whose arrangements have begun, and whose columns are in the log.
-pub(crate) struct Planned {
-    pub plan: Arc<Plan>,
-    pub params: Params,
-    /// [`Query::hash`].
-    pub query: u64,
-    /// The catalog that it was planned against. The node may have gone on to another since.
-    pub catalog: Arc<Catalog>,
-    /// The revision of statistics that chose its access paths.
-    pub revised_at: Position,
+struct Found {
+    plan: Plan,
+    params: Params,
+    /// Values that all of these accept lead to the same plans, up to and including this one.
+    recipes: Option<Vec<Recipe>>,
 }
 
 pub(crate) struct Planner {
+    templates: Mutex<Templates>,
     node: Arc<Node>,
     /// Each shape that is being planned has a clone.
     under_way: Arc<()>,
@@ -91,6 +91,7 @@ impl Planner {
     pub fn new(node: Arc<Node>) -> Planner {
         let collations = CollationCache::new(node.ingest.clone(), node.config.text_order);
         Planner {
+            templates: Mutex::new(Templates::new(node.config.account.clone())),
             node,
             under_way: Arc::default(),
             long_filters: Arc::new(Semaphore::new(CONCURRENT_LONG_FILTERS)),
@@ -115,29 +116,68 @@ impl Planner {
         Err(Refusal::overtaken())
     }
 
-    /// The same plan, with no subscription.
+    /// The same plan, with no subscription. Queries that differ only in their values share it.
     pub async fn plan(&self, shape: &Shape, unreadable: &[u64]) -> Result<Planned, Refusal> {
+        self.check_limit(shape)?;
+        let (epoch, catalog) = self.epoch_and_catalog();
+        let bound =
+            if unreadable.is_empty() { self.templates.lock().bind(shape, epoch, catalog) } else { None };
+        let Some(planned) = bound else {
+            metrics::counter!("sharedview_plans_total", "from" => "planner").increment(1);
+            return Box::pin(self.plan_afresh(shape, unreadable)).await;
+        };
+        metrics::counter!("sharedview_plans_total", "from" => "template").increment(1);
+        if cfg!(debug_assertions) {
+            Box::pin(self.compare_with_planning(shape, epoch, &planned)).await;
+        }
+        Ok(planned)
+    }
+
+    async fn plan_afresh(&self, shape: &Shape, unreadable: &[u64]) -> Result<Planned, Refusal> {
         let parsed = self.parse(shape).await?;
         for _ in 0..ATTEMPTS {
             let (epoch, catalog) = self.epoch_and_catalog();
-            let Some((plan, params)) = self.prepare(&parsed, unreadable, epoch, &catalog).await? else {
+            let Some(Found { plan, params, recipes }) =
+                self.prepare(&parsed, unreadable, epoch, &catalog).await?
+            else {
                 continue;
             };
             if !self.has_columns(epoch, &catalog, plan.used_columns().collect()).await? {
                 continue;
             }
+            let leased_until = self.node.column_leases.expiry(plan.used_columns());
             // A first sync must not start before the revision, or a node that lacks it could get the next page.
             let revised_at = plan.revised_at(&catalog);
             self.node.pass(epoch, revised_at).await?;
-            return Ok(Planned {
-                plan: Arc::new(plan),
-                params,
-                query: parsed.query.hash(),
-                catalog,
-                revised_at,
-            });
+            let planned =
+                Planned { plan: Arc::new(plan), params, query: parsed.query.hash(), catalog, revised_at };
+            if let Some((recipes, leased_until)) = recipes.zip(leased_until)
+                && unreadable.is_empty()
+                && Arc::ptr_eq(&self.node.catalog(), &planned.catalog)
+            {
+                self.templates.lock().add(shape, &planned, recipes, (epoch, leased_until));
+            }
+            return Ok(planned);
         }
         Err(Refusal::overtaken())
+    }
+
+    /// Debug builds check every use of a template.
+    async fn compare_with_planning(&self, shape: &Shape, epoch: Epoch, bound: &Planned) {
+        let afresh = async {
+            let parsed = self.parse(shape).await?;
+            Ok((parsed.query.hash(), self.plan_or_arrange(&parsed, &[], epoch, &bound.catalog).await?))
+        };
+        match afresh.await {
+            Ok((query, Some(Found { plan, params, .. }))) => {
+                assert!(plan.is_same_as(&bound.plan), "a template has another plan than {shape:?}");
+                assert_eq!((query, &params), (bound.query, &bound.params), "{shape:?}");
+            }
+            Ok((_, None)) | Err(Refusal::Invalid(_)) => {
+                panic!("a template accepts {shape:?}, and planning does not")
+            }
+            Err(_) => {}
+        }
     }
 
     /// Subscribes on the access paths with this hash, if earlier statistics chose them and they are still usable.
@@ -147,6 +187,7 @@ impl Planner {
         name: Digest,
         shape: &Shape,
     ) -> Result<Option<Arc<Shared>>, Refusal> {
+        self.check_limit(shape)?;
         let parsed = self.parse(shape).await?;
         for _ in 0..ATTEMPTS {
             let (epoch, catalog) = self.epoch_and_catalog();
@@ -156,7 +197,7 @@ impl Planner {
                     && self.node.config.scans.check(plan, params).is_ok();
                 (is_usable && plan.paths_hash(params) == paths).then_some(Fit::Good)
             };
-            let (plan, params) = match self.search(&parsed, epoch, &catalog, judge).await {
+            let Found { plan, params, .. } = match self.search(&parsed, epoch, &catalog, judge).await {
                 Ok(Some(found)) => found,
                 Ok(None) | Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => return Ok(None),
                 Err(refusal) => return Err(refusal),
@@ -203,12 +244,16 @@ impl Planner {
         (registry.epoch, registry.catalog.clone())
     }
 
-    async fn parse(&self, shape: &Shape) -> Result<Parsed, Refusal> {
+    fn check_limit(&self, shape: &Shape) -> Result<(), Refusal> {
         let most = self.node.config.max_window_rows;
         if shape.window.as_ref().is_some_and(|window| window.limit.get() > most) {
             let message = format!("this engine allows at most {most} (--max-window-rows). {HOW_TO_PAGE}");
             return Err(Refusal::invalid("limit", message));
         }
+        Ok(())
+    }
+
+    async fn parse(&self, shape: &Shape) -> Result<Parsed, Refusal> {
         let filter_bytes = shape.filter_bytes() + shape.window.as_ref().map_or(0, |it| it.order_by.len());
         let (shape, _under_way) = (shape.clone(), self.under_way.clone());
         let query = self.compute(filter_bytes, move || Query::parse(&shape)).await??;
@@ -222,7 +267,7 @@ impl Planner {
         unreadable: &[u64],
         epoch: Epoch,
         catalog: &Arc<Catalog>,
-    ) -> Result<Option<(Plan, Params)>, Refusal> {
+    ) -> Result<Option<Found>, Refusal> {
         let absent =
             parsed.query.tables_with_clock().into_iter().filter(|name| catalog.table_named(name).is_none());
         let joined = match try_join_all(absent.map(|name| self.node.ingest.join(name))).await {
@@ -254,7 +299,7 @@ impl Planner {
         unreadable: &[u64],
         epoch: Epoch,
         catalog: &Arc<Catalog>,
-    ) -> Result<Option<(Plan, Params)>, Refusal> {
+    ) -> Result<Option<Found>, Refusal> {
         let scans = &self.node.config.scans;
         let judge = |plan: &Plan, params: &Params, way| {
             let has_room = |limit| catalog.table_over(limit, &plan.arrangements()).is_none();
@@ -277,12 +322,12 @@ impl Planner {
             }
         };
         let found = self.search(parsed, epoch, catalog, judge).await?;
-        let (plan, params) = found.ok_or_else(|| Refusal::invalid("where", "no access paths can be read"))?;
-        scans.check(&plan, &params)?;
-        if is_arranged(&plan, catalog) {
-            return Ok(Some((plan, params)));
+        let found = found.ok_or_else(|| Refusal::invalid("where", "no access paths can be read"))?;
+        scans.check(&found.plan, &found.params)?;
+        if is_arranged(&found.plan, catalog) {
+            return Ok(Some(found));
         }
-        let begun = self.node.ingest.arrange(plan.arrangements()).await?;
+        let begun = self.node.ingest.arrange(found.plan.arrangements()).await?;
         self.node.pass(epoch, begun).await.map(|()| None)
     }
 
@@ -294,9 +339,9 @@ impl Planner {
         epoch: Epoch,
         catalog: &Arc<Catalog>,
         judge: impl Fn(&Plan, &Params, Way) -> Option<Fit>,
-    ) -> Result<Option<(Plan, Params)>, Refusal> {
+    ) -> Result<Option<Found>, Refusal> {
         let history = SourceHistory { epoch, incarnation: catalog.lineage.current() };
-        let (mut best, mut revision) = (None, None);
+        let (mut best, mut revision, mut recipes) = (None, None, Some(Vec::new()));
         for _ in 0..=MAX_EARLIER_PLANS {
             let before = revision;
             let way = |way| if before.is_some() { Way::Earlier } else { way };
@@ -307,19 +352,25 @@ impl Planner {
             ] {
                 let (query, against) = (query.clone(), catalog.clone());
                 let plan =
-                    move |collations: &Collations| query.plan_before(before, keys, &against, collations);
-                let (plan, params) = match self.bind(*filter_bytes, history, plan).await {
+                    move |collations: &Collations| query.plan_with_recipe(before, keys, &against, collations);
+                let (plan, params, recipe) = match self.bind(*filter_bytes, history, plan).await {
                     // The query can depend on a unique index that earlier statistics lack.
                     Err(Refusal::Invalid(_)) if before.is_some() => return Ok(best.map(|(_, found)| found)),
-                    Err(Refusal::Invalid(_)) if keys == KeyChoice::Other => continue,
+                    Err(Refusal::Invalid(_)) if keys == KeyChoice::Other => {
+                        recipes = None;
+                        continue;
+                    }
                     planned => planned?,
                 };
+                recipes = recipes
+                    .zip(recipe)
+                    .map(|(earlier, recipe)| earlier.into_iter().chain([recipe]).collect());
                 revision =
                     plan.revisions(catalog).filter(|at| before.is_none_or(|before| *at < before)).max();
                 match judge(&plan, &params, way) {
-                    Some(Fit::Good) => return Ok(Some((plan, params))),
+                    Some(Fit::Good) => return Ok(Some(Found { plan, params, recipes })),
                     Some(fit) if best.as_ref().is_none_or(|(best, _)| fit < *best) => {
-                        best = Some((fit, (plan, params)))
+                        best = Some((fit, Found { plan, params, recipes: None }))
                     }
                     _ => {}
                 }

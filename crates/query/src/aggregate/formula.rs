@@ -31,8 +31,8 @@ impl Formula {
     pub fn new(mut expr: Expr, ty: Ty) -> Formula {
         let mut lists = Vec::new();
         for (op, _) in operators(&mut expr) {
-            if let Op::List(ty, keys, _) = op {
-                lists.push(std::mem::take(keys));
+            if let Op::List(ty, parts, _) = op {
+                lists.push(parts.drain(..).flat_map(|part| part.keys).collect());
                 *op = Op::Member(ty.clone(), lists.len() - 1);
             }
         }

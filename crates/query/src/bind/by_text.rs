@@ -8,8 +8,8 @@ use sv_expr::{Expr, Function, Op};
 
 use super::collation::Derivation;
 use super::{Binder, Typed};
-use crate::examples::UNGIVEN;
 use crate::parse::{Checked, TypeName};
+use crate::recipe::Kept;
 use crate::value::{Ty, Value};
 
 /// The name of the type, if it is one of these.
@@ -25,7 +25,7 @@ pub fn kind_named(name: &TypeName) -> Option<&'static str> {
 
 /// A constant of such a type is held as the text that Postgres would print.
 pub fn cast_constant(operand: Typed, kind: &'static str) -> Checked<Typed> {
-    if operand.literal().is_none() || !matches!(operand.ty, Ty::Unknown | Ty::Text | Ty::Varchar) {
+    if !operand.is_constant() || !matches!(operand.ty, Ty::Unknown | Ty::Text | Ty::Varchar) {
         return Err(format!("only a quoted constant or a parameter can be cast to {kind}"));
     }
     let text = if kind == "citext" { operand.cast(&Ty::Text)? } else { respelled(operand, kind, false)? };
@@ -95,9 +95,13 @@ impl Binder<'_> {
         let convert = |operand: Typed, is_list: bool| match (kind(&operand.ty), own) {
             (Some(_), "citext") if is_own => lower(printed(operand)?),
             (Some(_), _) if is_own || is_with_text => Ok(printed(operand)?.computed()),
-            (None, "citext") if is_own => rewrite(operand, is_list, |text| {
-                Ok(lower(constant(text).resolved()?)?.literal().flatten().unwrap_or_default().into())
-            }),
+            (None, "citext") if is_own => {
+                let casing = self.casing(&Derivation::default())?;
+                rewrite(operand, is_list, move |text| {
+                    let lower = Typed::call(Function::Lower(casing), [constant(text).resolved()?], Ty::Text)?;
+                    Ok(lower.literal().flatten().unwrap_or_default().into())
+                })
+            }
             (None, _) if is_own => respelled(operand, own, is_list),
             _ => Ok(operand),
         };
@@ -130,28 +134,26 @@ impl Binder<'_> {
 }
 
 /// Makes an untyped constant a text, or an array of them, with each text replaced.
-fn rewrite(given: Typed, is_list: bool, replace: impl Fn(&str) -> Checked<String>) -> Checked<Typed> {
+fn rewrite(given: Typed, is_list: bool, replace: impl Fn(&str) -> Checked<String> + Kept) -> Checked<Typed> {
     let (ty, origin) = (if is_list { Ty::Text.array() } else { Ty::Text }, given.origin);
-    let item = |value: &Value<'_>| value.print(&Ty::Text).map(|text| replace(&text)).transpose();
+    let item = move |value: &Value<'_>| value.print(&Ty::Text).map(|text| replace(&text)).transpose();
     let quoted = |text: String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
-    let mut typed = given.cast(&ty)?;
-    let text = typed.with_value(|value| match value {
+    let typed = given.cast(&ty)?.rewritten(move |value| match value {
         Value::Array(array) => {
             let items = array.items.iter().map(|it| Ok(item(it)?.map_or("NULL".into(), quoted)));
             Ok(Some(format!("{{{}}}", items.collect::<Checked<Vec<_>>>()?.join(","))))
         }
         value => item(&value),
-    })??;
-    typed.expr.op = Op::Literal(ty, text);
+    })?;
     Ok(Typed { origin, ..typed })
 }
 
 /// [`rewrite`] with each text as Postgres prints a value of that kind.
-fn respelled(given: Typed, kind: &str, is_list: bool) -> Checked<Typed> {
-    if given.literal() == Some(Some(UNGIVEN)) {
+fn respelled(given: Typed, kind: &'static str, is_list: bool) -> Checked<Typed> {
+    if given.is_ungiven() {
         return Ok(given);
     }
-    rewrite(given, is_list, |text| {
+    rewrite(given, is_list, move |text| {
         as_printed(kind, text).ok_or_else(|| format!("'{text:.100}' is not a {kind} as Postgres prints one"))
     })
 }

@@ -178,12 +178,15 @@ impl Binder<'_> {
         let collation = Derivation::among([&value, &pattern]);
         collation.check_deterministic()?;
         let mut operands = vec![text(value)?, text(pattern)?];
-        let trailing = |pattern: &str| pattern.chars().rev().take_while(|last| Some(*last) == escape).count();
-        if operands[1].literal().flatten().is_some_and(|pattern| trailing(pattern) % 2 == 1) {
+        let trailing =
+            move |pattern: &str| pattern.chars().rev().take_while(|last| Some(*last) == escape).count();
+        if operands[1].test(move |pattern, _| trailing(pattern) % 2 == 1) == Some(true) {
             return Err("a LIKE pattern must not end with its escape character".into());
         }
-        if operands[1].literal().is_none_or(|pattern| pattern.is_some_and(|text| text.contains('_'))) {
-            self.check_counting("a LIKE pattern that may hold _")?;
+        if let Err(refusal) = self.check_counting("a LIKE pattern that may hold _")
+            && operands[1].test(|text, _| text.contains('_')).unwrap_or(!operands[1].is_null())
+        {
+            return Err(refusal);
         }
         if name.ends_with('*') || name == "ilike()" {
             let lower = Function::Lower(self.casing(&collation)?);
@@ -210,9 +213,9 @@ pub fn text(operand: Typed) -> Checked<Typed> {
 }
 
 fn not(operand: Typed) -> Checked<Typed> {
-    match operand.literal() {
-        Some(_) => Typed::apply(Op::Not, [operand], Ty::Bool),
-        None => Ok(Typed::boolean(operand.expr.negated())),
+    match operand.is_constant() {
+        true => Typed::apply(Op::Not, [operand], Ty::Bool),
+        false => Ok(Typed::boolean(operand.expr.negated())),
     }
 }
 

@@ -28,7 +28,7 @@ impl<'a> Binder<'a> {
         let otherwise = results.remove(0);
         let arms = conditions.into_iter().map(Typed::boolean).zip(results).flat_map(<[_; 2]>::from);
         let case = Typed::apply(Op::Case, arms.chain([otherwise]), ty)?;
-        if context == Context::Value || case.ty != Ty::Bool || case.literal().is_some() {
+        if context == Context::Value || case.ty != Ty::Bool || case.is_constant() {
             return Ok(case);
         }
         self.weight += self.weight - weight_before;

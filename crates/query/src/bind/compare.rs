@@ -89,22 +89,19 @@ impl<'a> Binder<'a> {
         let [left, right] =
             if comparison.orders() { [left, right] } else { self.equal_as_text([left, right], false)? };
         let ty = operand_type(&left.ty, &right.ty)?;
-        if comparison.orders()
-            || left.literal().is_some() == right.literal().is_some()
-            || !ty.prints_exactly()
-        {
+        if comparison.orders() || left.is_constant() == right.is_constant() || !ty.prints_exactly() {
             let (operands, order) = self.comparable([left, right], &ty, comparison.orders())?;
             return Ok(Typed::apply(Op::Compare(comparison, order), operands, Ty::Bool)?.expr);
         }
         self.check_comparable(&ty, &Derivation::among([&left, &right]), false)?;
-        let (operand, constant) = if left.literal().is_some() { (right, left) } else { (left, right) };
+        let (operand, constant) = if left.is_constant() { (right, left) } else { (left, right) };
         let (origin, constant) = (constant.origin, constant.cast(&ty)?);
-        let equal = match (&ty, constant.literal()) {
+        let equal = match (ty == Ty::Bool).then(|| constant.literal()).flatten() {
             // A boolean constant stays in the plan. That makes at most two plans, and lets their views be
             // shared.
-            (Ty::Bool, Some(Some("t"))) => operand.expr,
-            (Ty::Bool, Some(Some(_))) => operand.expr.negated(),
-            _ => constant.with_value(|value| list(operand, &ty, &[value], origin))??,
+            Some(Some("t")) => operand.expr,
+            Some(Some(_)) => operand.expr.negated(),
+            _ => self.list(operand, &ty, (&constant, false), origin)?,
         };
         Ok(if comparison == Comparison::Equal { equal } else { equal.negated() })
     }
@@ -193,13 +190,13 @@ impl<'a> Binder<'a> {
             comparison.orders(),
         )?;
         let origin = array.origin;
-        let array = if array.literal().is_some() {
+        let array = if array.is_constant() {
             array.cast(&ty.clone().array())
         } else {
             array.widen(&ty.clone().array())
         }?;
         let is_membership = comparison == if all { Comparison::NotEqual } else { Comparison::Equal };
-        if !is_membership || array.literal().is_none() || left.literal().is_some() || !ty.prints_exactly() {
+        if !is_membership || !array.is_constant() || left.is_constant() || !ty.prints_exactly() {
             return Ok(Typed::apply(
                 Op::Quantified { comparison, all, order },
                 [left.widen(&ty)?, array],
@@ -207,38 +204,45 @@ impl<'a> Binder<'a> {
             )?
             .expr);
         }
-        let member = array.with_value(|array| match array {
-            // Nothing is in an empty array, not even NULL. The empty list is kept, so that the access path
-            // reads no rows.
-            Value::Array(array) if array.items.is_empty() => {
-                Ok(Expr::all([list(left, &ty, &[], origin)?, Expr::boolean(false)]))
-            }
-            Value::Array(array) => list(left, &ty, &array.items, origin),
-            null => list(left, &ty, &[null], origin),
-        })??;
+        let member = self.list(left, &ty, (&array, true), origin)?;
         Ok(if all { member.negated() } else { member })
     }
-}
 
-/// Makes `operand IN (values)`, compared as `ty`. Where widening the operand would lose nothing, the values
-/// are narrowed instead. The operand then stays a plain column, and the keys are valid input for its type.
-fn list(operand: Typed, ty: &Ty, values: &[Value<'_>], origin: Origin) -> Checked<Expr> {
-    operand.note_conversion(ty);
-    let narrows = (operand.ty.is_integer() && ty.is_exact()) || operand.ty.is_instant();
-    let operand = if narrows { operand } else { operand.cast(ty)? };
-    let own = match &operand.expr.op {
-        Op::Column { ty, .. } => ty.clone(),
-        _ => operand.ty.clone(),
-    };
-    let key = |value: &Value<'_>| -> Option<Key> {
-        if !narrows {
-            return Some(value.key(ty));
-        }
-        // An error here means that no value of the operand can be equal, so it must not come from the allowance.
-        let free = Allowance::unlimited();
-        let narrow = cast::apply(value.clone(), ty, &own, &free).ok()?;
-        cast::apply(narrow.clone(), &own, ty, &free).ok()?.compare(value).is_eq().then(|| narrow.key(&own))
-    };
-    let keys = values.iter().filter_map(key).collect();
-    Ok(Expr::new(Op::List(own, keys, origin), [operand.expr]))
+    /// Makes `operand IN (constant)`, or `operand = ANY (constant)` if `is_any`, compared as `ty`. Where widening the
+    /// operand would lose nothing, the values are narrowed instead. The operand then stays a plain column, and the keys are
+    /// valid input for its type.
+    fn list(
+        &self,
+        operand: Typed,
+        ty: &Ty,
+        (constant, is_any): (&Typed, bool),
+        origin: Origin,
+    ) -> Checked<Expr> {
+        operand.note_conversion(ty);
+        let narrows = (operand.ty.is_integer() && ty.is_exact()) || operand.ty.is_instant();
+        let mut operand = if narrows { operand } else { operand.cast(ty)? };
+        // `OR` joins the lists of equal operands.
+        self.binding.recorder.pin_all(&mut operand.expr);
+        let own = match &operand.expr.op {
+            Op::Column { ty, .. } => ty.clone(),
+            _ => operand.ty.clone(),
+        };
+        let (ty, narrow_ty) = (ty.clone(), narrows.then(|| own.clone()));
+        let key = move |value: &Value<'_>| -> Option<Key> {
+            let Some(own) = narrow_ty.as_ref() else { return Some(value.key(&ty)) };
+            // An error here means that no value of the operand can be equal, so it must not come from the allowance.
+            let free = Allowance::unlimited();
+            let narrow = cast::apply(value.clone(), &ty, own, &free).ok()?;
+            cast::apply(narrow.clone(), own, &ty, &free).ok()?.compare(value).is_eq().then(|| narrow.key(own))
+        };
+        let (is_empty, keys) = constant.keys(move |value| match value {
+            Value::Array(array) if is_any => {
+                (array.items.is_empty(), array.items.iter().filter_map(&key).collect())
+            }
+            value => (false, key(&value).into_iter().collect()),
+        })?;
+        let list = Expr::new(Op::List(own, vec![keys], origin), [operand.expr]);
+        // Nothing is in an empty array, not even NULL. The empty list is kept, so that the access path reads no rows.
+        Ok(if is_empty { Expr::all([list, Expr::boolean(false)]) } else { list })
+    }
 }

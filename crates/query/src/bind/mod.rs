@@ -21,10 +21,12 @@ pub use aggregate::aggregate;
 pub use subquery::has_own_form;
 use sv_expr::{Comparison, Expr, Op};
 use sv_model::{Column, Order, Table, TypeKind};
-use typed::{Binding, Typed};
+pub use typed::Binding;
+use typed::Typed;
 pub use zone::ZoneUse;
 
 use crate::dependencies::Dependencies;
+use crate::examples::UNGIVEN;
 use crate::parse::{Checked, Node, SortItem, TypeName};
 use crate::value::{Allowance, Ty, Value};
 use crate::{Collations, Origin};
@@ -40,9 +42,14 @@ pub fn filter(
     tables: &[Arc<Table>],
     collations: &Collations,
     dependencies: &mut Dependencies,
-    allowance: Rc<Allowance>,
+    binding: Rc<Binding>,
 ) -> Checked<Expr> {
-    Binder { binding: Binding::new(allowance), ..Binder::new(tables, collations, dependencies) }.filter(node)
+    let mut binder = Binder { binding, ..Binder::new(tables, collations, dependencies) };
+    let filter = binder.filter(node)?;
+    // Other values must stay within the weight even if every node is a constant.
+    let nodes = binder.weight.div_ceil(NODE_WEIGHT);
+    binder.binding.recorder.limit_texts(MAX_WEIGHT.saturating_sub(binder.weight) / nodes);
+    Ok(filter)
 }
 
 pub fn order(
@@ -146,9 +153,13 @@ impl<'a> Binder<'a> {
             Node::Untyped(text) => {
                 Typed::new(Expr::new(Op::Literal(Ty::Unknown, text.clone()), []), Ty::Unknown)
             }
-            Node::Param(text, origin) => {
+            Node::Param(number, text, origin) => {
                 self.origin = *origin;
-                Typed::new(Expr::new(Op::Literal(Ty::Unknown, Some(text.clone())), []), Ty::Unknown)
+                let mut value = Expr::new(Op::Literal(Ty::Unknown, Some(text.clone())), []);
+                if text != UNGIVEN {
+                    value.place = self.binding.recorder.parameter(*number, self.binding.is_clients);
+                }
+                Typed::new(value, Ty::Unknown)
             }
             Node::Bool(value) => Typed::boolean(Expr::boolean(*value)),
             Node::And(terms) | Node::Or(terms) => {
@@ -180,7 +191,7 @@ impl<'a> Binder<'a> {
         if *typed.ty.element() == Ty::Jsonb && !takes_part && !matches!(node, Node::Column(_)) {
             self.check_encoding("making jsonb, as by a cast,", |encoding| encoding == "SQL_ASCII")?;
         }
-        self.weight += NODE_WEIGHT + typed.literal().flatten().map_or(0, str::len);
+        self.weight += NODE_WEIGHT + typed.constant_bytes();
         if self.weight > MAX_WEIGHT {
             return Err("the filter is too large: pass a long list as an array, as in id = ANY($1)".into());
         }

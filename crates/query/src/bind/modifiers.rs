@@ -24,12 +24,13 @@ impl Binder<'_> {
         let columns = columns.filter_map(|(relation, slot)| self.relations[relation].table.column(slot));
         for Column { name, ty, .. } in columns.filter(|it| it.ty.dimensions > 0 && it.ty.modifier >= 0) {
             let (modifier, ty) = (ty.modifier, Ty::of(ty));
-            for text in
-                operands.into_iter().filter(|it| it.ty == Ty::Unknown).filter_map(|it| it.literal()?)
-            {
-                if let Ok(Value::Array(list)) = Value::input(&ty, text, &self.binding.allowance)
-                    && list.items.iter().any(|item| may_change(item, ty.element(), modifier))
-                {
+            for operand in operands.into_iter().filter(|it| it.ty == Ty::Unknown) {
+                let ty = ty.clone();
+                let may_be_changed = operand.test(move |text, allowance| {
+                    matches!(Value::input(&ty, text, allowance), Ok(Value::Array(list))
+                        if list.items.iter().any(|item| may_change(item, ty.element(), modifier)))
+                });
+                if may_be_changed == Some(true) {
                     return Err(format!(
                         "a list has more digits or trailing spaces than \"{name}\" can hold, and Postgres may drop \
                         them: round or trim its items"

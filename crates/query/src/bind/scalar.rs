@@ -15,6 +15,7 @@ use sv_model::{KeyForm, Slot};
 use super::subquery::{Use, has_own_form};
 use super::{Binder, Context, Typed};
 use crate::parse::{Checked, Node, SubquerySyntax};
+use crate::recipe::Recorder;
 use crate::value::{Ty, Value};
 
 impl<'a> Binder<'a> {
@@ -31,7 +32,7 @@ impl<'a> Binder<'a> {
             left => vec![self.bind(left)?],
         };
         if let [constant] = &left[..]
-            && constant.literal().is_some()
+            && constant.is_constant()
         {
             return self.test_scalar(syntax, context, &|binder, value| {
                 binder.compare(comparison, constant.clone(), value)
@@ -48,7 +49,7 @@ impl<'a> Binder<'a> {
             (Comparison::Equal, Context::Value) => or_null_unless(is_in, has_row.clone()),
             _ => or_null_unless(is_in, has_row.clone()).negated(),
         };
-        Ok(unless_second_row(truth, has_row, context))
+        Ok(self.unless_second_row(truth, has_row, context))
     }
 
     /// Binds a subquery that stands alone, which must be boolean.
@@ -64,7 +65,8 @@ impl<'a> Binder<'a> {
     pub fn scalar_is_not_null(&mut self, syntax: &'a SubquerySyntax, context: Context) -> Checked<Expr> {
         let has_row = self.has_its_row(syntax, 1)?;
         let test = Use::Exists(&|binder, value| Ok(binder.call("IS NOT NULL", vec![value])?.expr));
-        Ok(unless_second_row(self.subquery_as(syntax, test)?, has_row, context))
+        let passes = self.subquery_as(syntax, test)?;
+        Ok(self.unless_second_row(passes, has_row, context))
     }
 
     /// Moves a test of the subquery's value into its `WHERE`. The result is NULL if there is no row.
@@ -77,11 +79,11 @@ impl<'a> Binder<'a> {
         let has_row = self.has_its_row(syntax, 1)?;
         let passes = self.subquery_as(syntax, Use::Exists(test))?;
         if context == Context::Filter {
-            return Ok(unless_second_row(passes.clone(), among(passes, has_row), context));
+            return Ok(self.unless_second_row(passes.clone(), among(passes, has_row), context));
         }
         let fails =
             self.subquery_as(syntax, Use::Exists(&|binder, value| Ok(test(binder, value)?.negated())))?;
-        Ok(unless_second_row(or_null_unless(passes, fails), has_row, context))
+        Ok(self.unless_second_row(or_null_unless(passes, fails), has_row, context))
     }
 
     /// Checks that the subquery returns at most one row of so many columns, and binds it as `EXISTS`.
@@ -92,7 +94,8 @@ impl<'a> Binder<'a> {
         let exists = self.subquery_as(syntax, Use::In(Vec::new()))?;
         match &exists.op {
             Op::Subquery(subquery)
-                if syntax.from.len() == 1 && has_at_most_one_row(subquery, UniqueKeys::All) =>
+                if syntax.from.len() == 1
+                    && has_at_most_one_row(subquery, UniqueKeys::All, &self.binding.recorder) =>
             {
                 Ok(exists)
             }
@@ -101,6 +104,24 @@ impl<'a> Binder<'a> {
                       each column of a unique key with =, or else use IN (SELECT …) or EXISTS",
                 crate::QueryError::SEVERAL_ROWS
             )),
+        }
+    }
+
+    /// Makes a test of a subquery's value fail if the subquery, which `has_row` asks about, has two rows.
+    fn unless_second_row(&self, truth: Expr, mut has_row: Expr, context: Context) -> Expr {
+        match &mut has_row.op {
+            Op::Subquery(subquery)
+                if !has_at_most_one_row(subquery, UniqueKeys::Primary, &self.binding.recorder) =>
+            {
+                subquery.needs_two_rows = true
+            }
+            _ => return truth,
+        }
+        let check = Expr::new(Op::Call(Function::NoSecondRow), [has_row]);
+        match context {
+            // This keeps the access path. It passes over only rows that neither of the two would admit.
+            Context::Filter => Expr::all([truth, check]),
+            Context::Value => Expr::new(Op::Case, [check, truth, Expr::boolean(false)]),
         }
     }
 }
@@ -134,22 +155,6 @@ fn among(mut passes: Expr, mut has_row: Expr) -> Expr {
     has_row
 }
 
-/// Makes a test of a subquery's value fail if the subquery, which `has_row` asks about, has two rows.
-fn unless_second_row(truth: Expr, mut has_row: Expr, context: Context) -> Expr {
-    match &mut has_row.op {
-        Op::Subquery(subquery) if !has_at_most_one_row(subquery, UniqueKeys::Primary) => {
-            subquery.needs_two_rows = true
-        }
-        _ => return truth,
-    }
-    let check = Expr::new(Op::Call(Function::NoSecondRow), [has_row]);
-    match context {
-        // This keeps the access path. It passes over only rows that neither of the two would admit.
-        Context::Filter => Expr::all([truth, check]),
-        Context::Value => Expr::new(Op::Case, [check, truth, Expr::boolean(false)]),
-    }
-}
-
 /// Which of a table's keys are trusted to be unique.
 #[derive(Clone, Copy, PartialEq)]
 enum UniqueKeys {
@@ -157,26 +162,30 @@ enum UniqueKeys {
     All,
 }
 
-fn has_at_most_one_row(subquery: &Subquery, trusted: UniqueKeys) -> bool {
+fn has_at_most_one_row(subquery: &Subquery, trusted: UniqueKeys, recorder: &Recorder) -> bool {
     let table = &subquery.table;
     let correlated = subquery.output.0[subquery.listed..].iter().filter(|part| has_own_form(table, part));
     let terms = subquery.filter.clone().split(&Op::And);
     let given: BTreeSet<Slot> = correlated
         .map(|(slot, _)| *slot)
-        .chain(terms.iter().flat_map(|term| given_by(term, trusted)))
+        .chain(terms.iter().flat_map(|term| given_by(term, trusted, recorder)))
         .collect();
     let unique_keys = table.unique_keys().filter(|_| trusted == UniqueKeys::All);
     unique_keys.chain([&table.primary_key]).any(|key| key.iter().all(|slot| given.contains(slot)))
 }
 
 /// Returns the columns that have only one value in the rows that pass a condition.
-fn given_by(condition: &Expr, trusted: UniqueKeys) -> Vec<Slot> {
+fn given_by(condition: &Expr, trusted: UniqueKeys, recorder: &Recorder) -> Vec<Slot> {
     let columns = match &condition.op {
         Op::Column { .. } => std::slice::from_ref(condition),
         Op::Not => &condition.arguments,
-        Op::List(_, keys, _) if keys.len() <= 1 => &condition.arguments,
+        Op::List(_, parts, _)
+            if recorder.decide(&[&recorder.join(parts.clone())], |lists| lists[0].len() <= 1) =>
+        {
+            &condition.arguments
+        }
         Op::Subquery(inner)
-            if inner.listed == condition.arguments.len() && has_at_most_one_row(inner, trusted) =>
+            if inner.listed == condition.arguments.len() && has_at_most_one_row(inner, trusted, recorder) =>
         {
             &condition.arguments
         }

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use sv_expr::{Evaluator, Expr, Function, Op};
-use sv_model::{Column, Row, TypeKind};
+use sv_expr::{Evaluator, Expr, Function, ListPart, Op};
+use sv_model::{Column, Key, Row, TypeKind};
 
 use super::by_text::is_citext;
 use super::collation::Derivation;
@@ -13,12 +13,16 @@ use crate::Origin;
 use crate::examples::{NO_VALUE, UNGIVEN, example};
 use crate::local_time::{NEEDS_ZONE, has_bare_now};
 use crate::parse::Checked;
+use crate::recipe::{Kept, Recorder};
 use crate::value::{Allowance, Ty, Value, cast};
 
 /// What all the expressions of one filter share.
 pub struct Binding {
     /// What is left for working out the query's constants.
     pub allowance: Rc<Allowance>,
+    pub recorder: Rc<Recorder>,
+    /// Whether the filter is a client's, which has parameters of its own.
+    pub is_clients: bool,
     pub zone_use: Cell<Option<ZoneUse>>,
     /// Whether an [example](crate::examples) stands for an interval, so that a constant's days may not be real.
     pub has_example_interval: Cell<bool>,
@@ -26,7 +30,12 @@ pub struct Binding {
 
 impl Binding {
     pub fn new(allowance: Rc<Allowance>) -> Rc<Binding> {
-        Rc::new(Binding { allowance, zone_use: Cell::new(None), has_example_interval: Cell::new(false) })
+        Binding::recorded(allowance, Rc::default(), false)
+    }
+
+    pub fn recorded(allowance: Rc<Allowance>, recorder: Rc<Recorder>, is_clients: bool) -> Rc<Binding> {
+        let (zone_use, has_example_interval) = Default::default();
+        Rc::new(Binding { allowance, recorder, is_clients, zone_use, has_example_interval })
     }
 }
 
@@ -82,7 +91,7 @@ impl Typed {
 
     /// If it is a constant that planning will lift out, notes who chose it.
     pub fn chosen_by(mut self, origin: Origin) -> Typed {
-        if self.literal().flatten().is_some() && self.ty != Ty::Bool {
+        if self.text().is_some() && self.ty != Ty::Bool {
             self.expr.origin = origin;
         }
         self
@@ -98,13 +107,15 @@ impl Typed {
         let arguments: Vec<Typed> = arguments.into_iter().collect();
         let collation =
             if ty.element().is_text() { Derivation::among(&arguments) } else { Derivation::default() };
-        let is_constant = arguments.iter().all(|argument| argument.literal().is_some());
+        let is_constant = arguments.iter().all(Typed::is_constant);
         let origin = arguments.iter().map(|argument| argument.expr.origin).max().unwrap_or_default();
         let binding = arguments.iter().find_map(|argument| argument.binding.clone());
         let expr = Expr::new(op, arguments.into_iter().map(|argument| argument.expr));
         let typed = Typed { binding: binding.clone(), ..Typed::new(expr, ty) };
         let typed = if is_constant {
-            typed.with_value(|value| Typed::constant(&value, typed.ty.clone()))?
+            let mut constant = typed.with_value(|value| Typed::constant(&value, typed.ty.clone()))?;
+            binding.iter().for_each(|it| it.recorder.fold(&typed.expr, &mut constant.expr));
+            constant
         } else {
             typed
         };
@@ -115,13 +126,75 @@ impl Typed {
         Typed::apply(Op::Call(function), arguments, ty)
     }
 
-    /// If the expression is a constant, returns its text, which is `None` for NULL.
+    /// If the expression is a constant, returns its text, which is `None` for NULL. Only queries with this very text then share
+    /// a [recipe](crate::recipe), so prefer the methods that follow.
     pub fn literal(&self) -> Option<Option<&str>> {
-        if let Op::Literal(_, text) = &self.expr.op { Some(text.as_deref()) } else { None }
+        self.recorder().inspect(|recorder| recorder.pin(&self.expr));
+        self.is_constant().then(|| self.text())
+    }
+
+    pub fn is_constant(&self) -> bool {
+        matches!(self.expr.op, Op::Literal(..))
+    }
+
+    pub fn is_null(&self) -> bool {
+        matches!(self.expr.op, Op::Literal(_, None))
+    }
+
+    /// Whether it is a parameter that has no value.
+    pub fn is_ungiven(&self) -> bool {
+        self.text() == Some(UNGIVEN)
+    }
+
+    /// Whoever relies on this must [limit](Recorder::limit_texts) it for other values.
+    pub fn constant_bytes(&self) -> usize {
+        self.text().map_or(0, str::len)
+    }
+
+    /// Tests the text of a constant. It is `None` for NULL and for any other expression.
+    pub fn test(&self, test: impl Fn(&str, &Allowance) -> bool + Kept) -> Option<bool> {
+        let outcome = test(self.text()?, &self.allowance());
+        if let Some(recorder) = self.recorder() {
+            recorder.note(&self.expr, outcome, test);
+        }
+        Some(outcome)
+    }
+
+    /// Makes keys of a constant, and decides something by it.
+    pub fn keys(&self, make: impl Fn(Value<'_>) -> (bool, Vec<Key>) + Kept) -> Checked<(bool, ListPart)> {
+        let (decision, keys) = self.with_value(&make)?;
+        Ok(match self.recorder() {
+            Some(recorder) => (decision, recorder.list_of(&self.expr, (decision, keys), make)),
+            None => (decision, ListPart { keys, place: None }),
+        })
+    }
+
+    /// Replaces the text of a constant.
+    pub fn rewritten(mut self, make: impl Fn(Value<'_>) -> Checked<Option<String>> + Kept) -> Checked<Typed> {
+        let (text, ty) = (self.with_value(&make)??, self.ty.clone());
+        let mut expr = Expr { op: Op::Literal(ty.clone(), text), ..self.expr.clone() };
+        if let Some(recorder) = self.recorder() {
+            recorder.convert(&self.expr, &mut expr, move |text, allowance| {
+                let evaluator = Evaluator { row: &Row::default(), subscription: None, memo: None, allowance };
+                make(evaluator.read(&ty, Some(text.as_bytes())).ok()?).ok()
+            });
+        }
+        self.expr = expr;
+        Ok(self)
+    }
+
+    /// The recorder does not see this, so nothing may be decided by it.
+    fn text(&self) -> Option<&str> {
+        if let Op::Literal(_, text) = &self.expr.op { text.as_deref() } else { None }
+    }
+
+    /// It has one if it is a constant that is derived from a parameter.
+    fn recorder(&self) -> Option<&Recorder> {
+        self.expr.place.map(|_| &*self.binding.as_ref().expect("a parameter passes its binding on").recorder)
     }
 
     /// Evaluates an expression that reads no column.
-    pub fn with_value<T>(&self, then: impl FnOnce(Value<'_>) -> T) -> Checked<T> {
+    fn with_value<T>(&self, then: impl FnOnce(Value<'_>) -> T) -> Checked<T> {
         let evaluator =
             Evaluator { row: &Row::default(), subscription: None, memo: None, allowance: &self.allowance() };
         evaluator.value(&self.expr).map(then).map_err(|error| format!("{NO_VALUE}: {error}"))
@@ -165,7 +238,8 @@ impl Typed {
     pub fn cast(self, to: &Ty) -> Checked<Typed> {
         self.note_conversion(to);
         let from = self.ty.clone();
-        if let (Ty::Unknown, Some(text)) = (&from, self.literal()) {
+        if from == Ty::Unknown && self.is_constant() {
+            let text = self.text();
             match (self.origin, to.is_array()) {
                 _ if text == Some(UNGIVEN) => {}
                 (Origin::Claim, true) => return Err(format!("a claim must be a list to be used as {to}")),
@@ -178,7 +252,13 @@ impl Typed {
                 Value::input(to, text, &self.allowance())
                     .map_err(|error| format!("'{shown}' is not a valid {to}: {error}"))
             });
-            let constant = Typed::constant(&value?, to.clone()).chosen_by(self.expr.origin);
+            let mut constant = Typed::constant(&value?, to.clone()).chosen_by(self.expr.origin);
+            if let Some(recorder) = self.recorder() {
+                let to = to.clone();
+                recorder.convert(&self.expr, &mut constant.expr, move |text, allowance| {
+                    Some(Value::input(&to, text, allowance).ok()?.print(&to).map(String::from))
+                });
+            }
             let collation = if to.element().is_text() { self.collation } else { Derivation::default() };
             return Ok(Typed { collation, binding: self.binding, ..constant });
         }

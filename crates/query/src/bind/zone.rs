@@ -4,7 +4,6 @@
 use std::cell::Cell;
 
 use super::typed::Typed;
-use crate::examples::UNGIVEN;
 use crate::local_time::has_bare_now;
 use crate::value::array::Array;
 use crate::value::time::{Field, is_absolute};
@@ -51,22 +50,28 @@ impl ZoneUse {
 
 impl Typed {
     pub(super) fn note(&self, zone_use: ZoneUse) {
-        if let Some(binding) = self.binding.as_ref().filter(|_| self.literal() != Some(None)) {
+        if let Some(binding) = self.binding.as_ref().filter(|_| !self.is_null()) {
             binding.zone_use.update(|noted| noted.max(Some(zone_use)));
         }
     }
 
     /// Must be called wherever a value is cast to another type, or is compared as one.
     pub(super) fn note_conversion(&self, to: &Ty) {
-        match (self.ty.element(), to.element(), self.literal().flatten()) {
-            (Ty::Timestamptz, Ty::Timestamptz, _) => {}
-            (Ty::Timestamptz, ..) | (Ty::Date | Ty::Timestamp, Ty::Timestamptz, _) => {
+        match (self.ty.element(), to.element()) {
+            (Ty::Timestamptz, Ty::Timestamptz) => {}
+            (Ty::Timestamptz, _) | (Ty::Date | Ty::Timestamp, Ty::Timestamptz) => {
                 self.note(ZoneUse::LocalTime)
             }
-            (_, Ty::Timestamptz, None) => self.note(ZoneUse::Text),
-            (_, Ty::Timestamptz, Some(UNGIVEN)) => self.note(ZoneUse::Ungiven),
-            (_, Ty::Timestamptz, Some(text)) if !has_offsets(text, to) => self.note(ZoneUse::Constant),
-            (_, Ty::Interval, Some(UNGIVEN)) => {
+            (_, Ty::Timestamptz) if self.is_ungiven() => self.note(ZoneUse::Ungiven),
+            (_, Ty::Timestamptz) => {
+                let is_array = to.is_array();
+                match self.test(move |text, _| has_offsets(text, is_array)) {
+                    None => self.note(ZoneUse::Text),
+                    Some(false) => self.note(ZoneUse::Constant),
+                    Some(true) => {}
+                }
+            }
+            (_, Ty::Interval) if self.is_ungiven() => {
                 self.binding.iter().for_each(|it| it.has_example_interval.set(true))
             }
             _ => {}
@@ -75,10 +80,12 @@ impl Typed {
 
     /// Must be called for an interval that is added to a `timestamptz`. A day has 23 or 25 hours when the clocks change.
     pub(super) fn note_shift(&self) {
-        let interval = self.literal().flatten().map(|text| Value::read(&Ty::Interval, text));
-        if !matches!(interval, Some(Ok(Value::Interval(it))) if (it.months, it.days) == (0, 0)) {
+        let is_time = self.test(|text, _| {
+            matches!(Value::read(&Ty::Interval, text), Ok(Value::Interval(it)) if (it.months, it.days) == (0, 0))
+        });
+        if is_time != Some(true) {
             let has_example = self.binding.as_ref().is_some_and(|it| it.has_example_interval.get());
-            self.note(if has_example && interval.is_some() { ZoneUse::Ungiven } else { ZoneUse::Days });
+            self.note(if has_example && is_time.is_some() { ZoneUse::Ungiven } else { ZoneUse::Days });
         }
     }
 
@@ -98,8 +105,8 @@ impl Typed {
 }
 
 /// Whether the text of a `timestamptz`, or of an array of them, means the same in every zone.
-fn has_offsets(text: &str, ty: &Ty) -> bool {
-    if !ty.is_array() {
+fn has_offsets(text: &str, is_array: bool) -> bool {
+    if !is_array {
         return is_absolute(text);
     }
     let lacks_one = Cell::new(false);

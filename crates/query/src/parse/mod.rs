@@ -32,7 +32,7 @@ use sv_model::collation::CollationId;
 use crate::{CollationChoice, Origin, QueryError, Shape};
 
 /// The limit on a filter's text. Its parameters, counted at each use, may have as much again.
-const MAX_BYTES: usize = 256 << 10;
+pub const MAX_BYTES: usize = 256 << 10;
 const MAX_DEPTH: usize = 64;
 const MAX_TABLE_MENTIONS: usize = 16;
 
@@ -46,8 +46,8 @@ pub enum Node {
     Number(String),
     /// A quoted constant, or NULL.
     Untyped(Option<String>),
-    /// A parameter's value, which has no type either.
-    Param(String, Origin),
+    /// A parameter's number and its value, which has no type either.
+    Param(u32, String, Origin),
     Bool(bool),
     And(Vec<Node>),
     Or(Vec<Node>),
@@ -170,7 +170,7 @@ impl<'a> Converter<'a> {
         self.param_bytes += self.params.get(&number).map_or(0, String::len);
         let problem = match self.params.get(&number) {
             None if let Some(origin) = self.origins.get(&number) => {
-                return Ok(Node::Param(crate::examples::UNGIVEN.into(), *origin));
+                return Ok(Node::Param(number, crate::examples::UNGIVEN.into(), *origin));
             }
             None => format!("the filter uses ${number}: give params[{number}]"),
             Some(value) if value.contains('\0') => format!("params[{number}] must not contain a zero byte"),
@@ -179,6 +179,7 @@ impl<'a> Converter<'a> {
             }
             Some(value) => {
                 return Ok(Node::Param(
+                    number,
                     value.clone(),
                     self.origins.get(&number).copied().unwrap_or_default(),
                 ));

@@ -5,14 +5,14 @@
 
 use serde::{Deserialize, Serialize};
 use sv_expr::{Expr, Op};
-use sv_model::{Key, KeySpec, Slot};
+use sv_model::{KeySpec, Slot};
 
-use super::{Access, AccessPathChooser, Cost, Purpose, Source};
-use crate::lookups::{Lookup, Recognizer};
+use super::{Access, AccessPathChooser, Cost, Purpose, Source, combinations};
+use crate::lookups::{self, Lookup};
 use crate::{Keys, Origin, Plan, SelectId};
 
 /// A client may have this many rows looked up by a unique key in one query. More are found among the shape's rows.
-const MAX_UNIQUE_KEYS: usize = 1024;
+pub const MAX_UNIQUE_KEYS: usize = 1024;
 
 /// What a first sync costs its user's budget for reading the source.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,7 +36,8 @@ pub fn is_plain_list(condition: &Expr) -> bool {
 /// subquery is then one unique lookup, and not all the issues that the user sees.
 pub fn push_into_subqueries(shape: &mut [Expr], narrowing: &[Expr]) {
     let requested = shape.iter().filter(|it| matches!(it.op, Op::List(_, _, Origin::Client)));
-    let is_short = |it: &&Expr| matches!(&it.op, Op::List(_, keys, _) if keys.len() <= MAX_UNIQUE_KEYS);
+    // A recipe derives no longer list, so this needs no recorder.
+    let is_short = |it: &&Expr| matches!(&it.op, Op::List(_, parts, _) if parts.iter().map(|it| it.keys.len()).sum::<usize>() <= MAX_UNIQUE_KEYS);
     let lists =
         Vec::from_iter(requested.chain(narrowing).filter(|it| is_plain_list(it)).filter(is_short).cloned());
     for Expr { op, arguments, .. } in shape {
@@ -74,12 +75,10 @@ impl AccessPathChooser<'_> {
         if self.origins.is_none() || is_deep {
             return (own, own_charge);
         }
-        let mut lookups =
-            Recognizer { table: self.table, constants: self.constants, leading: None }.lookups(conditions);
-        lookups.retain(|it| it.form.is_plain() && it.constant.is_some());
-        let lookups = Vec::from_iter(lookups.into_iter().filter_map(|it| {
-            Some((self.alone(&it, self.table.column(it.slot)?, conditions, Purpose::Access), it))
-        }));
+        let lookups =
+            Vec::from_iter(lookups::plain(conditions, self.constants).into_iter().filter_map(|it| {
+                Some((self.alone(&it, self.table.column(it.slot)?, conditions, Purpose::Access), it))
+            }));
         let of_client = || lookups.iter().filter(|(access, _)| access.origin == Origin::Client);
         let hides_rows = |access: &Access| {
             (0..of_shape)
@@ -88,11 +87,10 @@ impl AccessPathChooser<'_> {
         let is_better = |it: &Access| {
             own.as_ref().is_none_or(|own| it.cost < own.cost || is_clients && it.cost == own.cost)
         };
-        if let Some((access, keys)) = self.unique(&lookups)
+        if let Some((access, rounded)) = self.unique(&lookups)
             && is_better(&access)
             && (self.may_look_up_hidden_rows || !hides_rows(&access))
         {
-            let rounded = 1 << keys.next_power_of_two().ilog2().next_multiple_of(2);
             let charge = if hides_rows(&access) { Charge::Lookups(rounded) } else { Charge::Bytes };
             return (Some(access), charge);
         }
@@ -108,25 +106,43 @@ impl AccessPathChooser<'_> {
         (own.map(|own| of_client().fold(own, |own, (_, lookup)| self.within(own, lookup))), own_charge)
     }
 
-    /// A lookup by all the columns of a unique key, of which the client chose at least one, and its number of keys.
-    fn unique(&self, lookups: &[(Access, Lookup)]) -> Option<(Access, usize)> {
+    /// A lookup by all the columns of a unique key, of which the client chose at least one, and its number of keys,
+    /// rounded up.
+    fn unique(&self, lookups: &[(Access, Lookup)]) -> Option<(Access, u32)> {
         [&self.table.primary_key].into_iter().chain(self.table.unique_keys()).find_map(|slots| {
-            let shortest =
-                |slot: &Slot| lookups.iter().filter(|it| it.1.slot == *slot).min_by_key(|it| it.1.keys.len());
+            let shortest = |slot: &Slot| {
+                let all = Vec::from_iter(lookups.iter().filter(|it| it.1.slot == *slot));
+                let lists = Vec::from_iter(all.iter().map(|it| &it.1.keys));
+                let place = match all.len() {
+                    0 | 1 => 0,
+                    _ => self
+                        .recorder
+                        .decide(&lists, |lists| (0..lists.len()).min_by_key(|it| lists[*it].len()))?,
+                };
+                all.get(place).copied()
+            };
             let mut parts = slots.iter().map(shortest).collect::<Option<Vec<_>>>()?;
-            let count = parts.iter().map(|it| it.1.keys.len().max(1)).fold(1, usize::saturating_mul);
-            if count > MAX_UNIQUE_KEYS || parts.iter().all(|it| it.0.origin != Origin::Client) {
+            if parts.iter().all(|it| it.0.origin != Origin::Client) {
                 return None;
             }
             let distinct = std::cmp::Reverse(Some(u64::MAX));
             let cost = Cost { is_unselective: false, distinct, ..parts[0].0.cost };
             parts.sort_by_key(|it| it.1.slot);
-            let keys = parts.iter().try_fold(vec![Key::default()], |keys, it| self.extended(keys, &it.1))?;
+            let lists = Vec::from_iter(parts.iter().map(|it| &it.1.keys));
+            let rounded = self.recorder.decide(&lists, |lists| {
+                let count = lists.iter().map(|keys| keys.len().max(1)).fold(1, usize::saturating_mul);
+                (count <= MAX_UNIQUE_KEYS).then(|| 1 << count.next_power_of_two().ilog2().next_multiple_of(2))
+            })?;
             let by = KeySpec(parts.iter().map(|it| (it.1.slot, it.1.form.clone())).collect());
-            let ways =
-                if let [only] = parts[..] { only.0.ways.clone() } else { vec![(by, Source::Computed(keys))] };
+            let ways = match parts[..] {
+                [only] => only.0.ways.clone(),
+                _ => vec![(
+                    by,
+                    Source::Computed(self.recorder.try_derive(&lists, self.allowance, combinations)?),
+                )],
+            };
             let replaces = parts.iter().filter_map(|it| it.1.replaces).collect();
-            Some((Access { ways, cost, replaces, origin: Origin::Client }, count))
+            Some((Access { ways, cost, replaces, origin: Origin::Client }, rounded))
         })
     }
 
@@ -142,8 +158,10 @@ impl AccessPathChooser<'_> {
                 Source::Computed(keys) => keys,
                 Source::Keys(_) => continue,
             };
-            let wanted = std::collections::BTreeSet::from_iter(&wanted.keys);
-            *source = Source::Computed(keys.iter().filter(|key| wanted.contains(key)).cloned().collect());
+            *source = Source::Computed(self.recorder.derive(&[keys, &wanted.keys], |lists| {
+                let wanted = std::collections::BTreeSet::from_iter(lists[1]);
+                lists[0].iter().filter(|key| wanted.contains(key)).cloned().collect()
+            }));
         }
         access
     }

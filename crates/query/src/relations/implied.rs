@@ -8,15 +8,20 @@ use sv_expr::{Expr, Op};
 use sv_model::{KeySpec, planted};
 
 use crate::narrowing::conjuncts;
-use crate::{Params, Plan, Select, SelectId};
+use crate::{Plan, Select, SelectId};
 
-/// A plan, with one subscription's constants.
-type Side<'a> = (&'a Plan, &'a Params);
+#[derive(Clone, Copy)]
+pub struct Sides<'a> {
+    pub parent: &'a Plan,
+    pub related: &'a Plan,
+    /// Compares a constant of the parent's with one of the relation's.
+    pub are_equal: &'a dyn Fn(usize, usize) -> bool,
+}
 
 /// Whether a subquery of the related rows has the key of every row in the parent's result.
 pub fn is_implied(
     id: SelectId,
-    sides @ [(parent, _), (related, _)]: [Side<'_>; 2],
+    sides @ Sides { parent, related, .. }: Sides<'_>,
     keys: [&KeySpec; 2],
 ) -> bool {
     let (own, subquery) = (&parent.selects[Plan::OUTER], &related.selects[id]);
@@ -41,19 +46,19 @@ fn conditions(select: &Select) -> impl Iterator<Item = &Expr> {
     conjuncts(&select.fixed).iter().chain(conjuncts(&select.varying))
 }
 
-fn are_same_selects([a, b]: [SelectId; 2], sides @ [ours, theirs]: [Side<'_>; 2]) -> bool {
-    let (a, b) = (&ours.0.selects[a], &theirs.0.selects[b]);
+fn are_same_selects([a, b]: [SelectId; 2], sides: Sides<'_>) -> bool {
+    let (a, b) = (&sides.parent.selects[a], &sides.related.selects[b]);
     (a.table, &a.output, a.needs_two_rows) == (b.table, &b.output, b.needs_two_rows)
         && are_same([&a.fixed, &b.fixed], sides)
         && are_same([&a.varying, &b.varying], sides)
 }
 
 /// Two plans number their constants and subqueries differently.
-fn are_same([a, b]: [&Expr; 2], sides @ [ours, theirs]: [Side<'_>; 2]) -> bool {
+fn are_same([a, b]: [&Expr; 2], sides: Sides<'_>) -> bool {
     let is_same_operation = match (&a.op, &b.op) {
         (Op::Constant(ty, own), Op::Constant(other_ty, other))
         | (Op::Member(ty, own), Op::Member(other_ty, other)) => {
-            ty == other_ty && ours.1.list(*own) == theirs.1.list(*other)
+            ty == other_ty && (sides.are_equal)(*own, *other)
         }
         (
             Op::In { select, types, listed },

@@ -78,12 +78,22 @@ pub struct Generator {
     pub random: StdRng,
     /// The values of the `$n` so far.
     pub params: Vec<String>,
+    /// The column whose values each is from.
+    pub param_columns: Vec<&'static str>,
+    /// Whether most constants are to be parameters.
+    pub prefers_params: bool,
     aliases: usize,
 }
 
 impl Generator {
     pub fn new(seed: u64) -> Generator {
-        Generator { random: StdRng::seed_from_u64(seed), params: Vec::new(), aliases: 0 }
+        Generator {
+            random: StdRng::seed_from_u64(seed),
+            params: Vec::new(),
+            param_columns: Vec::new(),
+            prefers_params: false,
+            aliases: 0,
+        }
     }
 
     fn pick<T: Copy>(&mut self, items: &[T]) -> T {
@@ -162,13 +172,14 @@ impl Generator {
 
     fn constant(&mut self, sample: &Sample) -> String {
         let value = self.pick(sample.values);
+        if self.prefers_params && self.chance(80) {
+            let param = self.param(sample, value);
+            return if self.chance(40) { format!("{param}::{}", sample.ty) } else { param };
+        }
         match self.random.random_range(0..20) {
             0 => "NULL".into(),
             1..=4 => format!("{}::{}", quote(value), sample.ty),
-            5..=7 => {
-                self.params.push(value.into());
-                format!("${}", self.params.len())
-            }
+            5..=7 => self.param(sample, value),
             8..=17 if sample.kind == Kind::Number && !value.contains(['n', 'N', '+']) => value.into(),
             8 => {
                 format!("E{}", quote(&value.replace('\\', "\\\\").replace('\n', "\\n").replace('a', "\\x61")))
@@ -176,6 +187,12 @@ impl Generator {
             8..=17 if sample.kind == Kind::Bool => self.pick(&["true", "FALSE"]).into(),
             _ => quote(value),
         }
+    }
+
+    fn param(&mut self, sample: &Sample, value: &str) -> String {
+        self.params.push(value.into());
+        self.param_columns.push(sample.name);
+        format!("${}", self.params.len())
     }
 
     /// The kind of filter that has paths.

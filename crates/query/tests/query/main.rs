@@ -11,6 +11,7 @@ mod model;
 mod orders;
 mod permissions;
 mod plans;
+mod recipes;
 mod refusals;
 mod row_memos;
 mod samples;
