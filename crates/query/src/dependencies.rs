@@ -110,8 +110,12 @@ impl Dependencies {
 
     /// Renaming or reordering a label starts a schema version, so labels can only have been added.
     pub fn hold_but_for_labels(&self, catalog: &Catalog) -> bool {
-        self.0.iter().all(|(id, it)| catalog.tables.get(id).is_some_and(|now| it.holds_in(now)))
-            && !self.used_columns().any(|id| catalog.column(id).is_some_and(|column| column.is_omitted))
+        let holds = |it: &Dependency, now: &Arc<Table>| {
+            let mut omitted =
+                now.columns.iter().filter(|column| column.is_omitted).map(|column| &column.slot);
+            it.holds_in(now) && !omitted.any(|slot| it.returned.contains(slot) || it.read.contains(slot))
+        };
+        self.0.iter().all(|(id, it)| catalog.tables.get(id).is_some_and(|now| holds(it, now)))
     }
 
     /// Whether a name that some spelling of the plan may use has changed, or a table has gained row-level security.

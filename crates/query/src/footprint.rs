@@ -22,7 +22,7 @@ pub const OUTGROWN: &str =
 
 /// A parameter counts each time that it is used.
 fn of_filter(filter: Option<&str>, params: &BTreeMap<u32, String>) -> usize {
-    let of_text = |text: &str| text.len() + ITEM_BYTES * text.matches(',').count();
+    let of_text = |text: &str| text.len() + ITEM_BYTES * text.bytes().filter(|byte| *byte == b',').count();
     let sizes = BTreeMap::from_iter(params.iter().map(|(number, value)| (*number, of_text(value))));
     let filter = filter.unwrap_or_default();
     let numbers = filter

@@ -133,7 +133,11 @@ fn json(claim: &Value) -> Result<String, Unusable> {
 }
 
 fn text(claim: &Value) -> Result<String, Unusable> {
-    claim.as_str().map_or_else(|| json(claim), |text| Ok(text.into()))
+    match claim {
+        Value::String(text) => Ok(text.clone()),
+        _ if is_plain(claim) => Ok(claim.to_string()),
+        _ => json(claim),
+    }
 }
 
 fn array(items: &[Value]) -> Result<String, Unusable> {

@@ -4,13 +4,17 @@
 //! column that is returned, a value from their own token or request, or one of a few operators. No subquery, function,
 //! comment or constant of the operator's is on that list. The text is written anew from the tokens.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde_json::{Map, Value, json};
 use sv_query::{Lexeme, Origin, Permission, Plan, Shape};
 
 /// A rule goes in a header, so conditions that would take it over this size are left out.
 const MAX_BYTES: usize = 768;
+/// The terms of this many filters are remembered. Only the operator writes those.
+const MOST_FILTERS: usize = 1024;
 const OPERATORS: [&str; 18] = [
     "and", "or", "not", "is", "in", "any", "null", "true", "false", "(", ")", ",", "=", "<>", "<", "<=", ">",
     ">=",
@@ -21,15 +25,7 @@ pub fn rule(shape: &Shape, plan: &Plan) -> Option<Value> {
     if !matches!(shape.permission, Permission::Named | Permission::NamedWithoutClaim) {
         return None;
     }
-    let own = |shape: &Shape, plan: &Plan, room| {
-        // An aggregate's plan has only those of the shape's columns that it reads.
-        let listed = shape.columns.as_deref().map(tokens_of);
-        let returned = match &listed {
-            Some(tokens) => tokens.iter().filter_map(Lexeme::name).collect(),
-            None => plan.table.columns.iter().map(|column| &*column.name).collect(),
-        };
-        rule_of(shape, &returned, room)
-    };
+    let own = |shape: &Shape, plan: &Plan, room| rule_of(shape, &known_terms(shape, plan), room);
     let room = MAX_BYTES / (1 + shape.relations.len());
     let mut rule = own(shape, plan, room);
     let pairs = shape.relations.iter().zip(&plan.relations);
@@ -40,27 +36,65 @@ pub fn rule(shape: &Shape, plan: &Plan) -> Option<Value> {
     (!rule.is_empty()).then(|| rule.into())
 }
 
-fn rule_of(shape: &Shape, returned: &BTreeSet<&str>, mut room: usize) -> Map<String, Value> {
-    let tokens = tokens_of(shape.filter.as_deref().unwrap_or_default());
-    let is_requested =
-        |it: &Lexeme| matches!(it, Lexeme::Param(n) if shape.origins.get(n) == Some(&Origin::Client));
+/// What may be told of one of the conditions that a filter joins by `AND`, whatever its values are.
+struct Term {
+    text: Option<String>,
+    params: Vec<u32>,
+    /// Whether it has a value from the request.
+    is_requested: bool,
+    fixed_column: Option<String>,
+}
+
+/// Lexing a filter would take longer than all else that admits a query.
+fn known_terms(shape: &Shape, plan: &Plan) -> Arc<[Term]> {
+    static KNOWN: Mutex<BTreeMap<Vec<u8>, Arc<[Term]>>> = Mutex::new(BTreeMap::new());
+    // An aggregate's plan has only those of the shape's columns that it reads.
+    let unlisted = if shape.columns.is_none() { &plan.table.columns[..] } else { &[] };
+    let unlisted = Vec::from_iter(unlisted.iter().map(|column| &*column.name));
+    let key = (&shape.filter, &shape.origins, &shape.columns, &unlisted);
+    let key = postcard::to_extend(&key, Vec::with_capacity(1024)).expect("plain data encodes");
+    if let Some(terms) = KNOWN.lock().get(&key) {
+        return terms.clone();
+    }
+    let listed = tokens_of(shape.columns.as_deref().unwrap_or_default());
+    let terms = terms_to_tell(shape, &listed.iter().filter_map(Lexeme::name).chain(unlisted).collect());
+    let mut known = KNOWN.lock();
+    if known.len() == MOST_FILTERS {
+        known.clear();
+    }
+    known.insert(key, terms.clone());
+    terms
+}
+
+fn terms_to_tell(shape: &Shape, returned: &BTreeSet<&str>) -> Arc<[Term]> {
+    let term = |term: &[Lexeme]| {
+        let params =
+            term.iter().filter_map(|it| if let Lexeme::Param(number) = it { Some(*number) } else { None });
+        Term {
+            text: told(term, shape, returned),
+            is_requested: params.clone().any(|number| shape.origins.get(&number) == Some(&Origin::Client)),
+            params: params.collect(),
+            fixed_column: fixed_column(term, returned).map(String::from),
+        }
+    };
+    terms_of(&tokens_of(shape.filter.as_deref().unwrap_or_default())).into_iter().map(term).collect()
+}
+
+fn rule_of(shape: &Shape, terms: &[Term], mut room: usize) -> Map<String, Value> {
     let (mut conditions, mut params, mut fixed) = (Vec::new(), Map::new(), BTreeSet::new());
-    let mut tells_request = tokens.iter().any(is_requested);
-    for term in terms_of(&tokens) {
-        let values = term.iter().filter_map(|it| match it {
-            Lexeme::Param(number) => Some((number, shape.params.get(number)?)),
-            _ => None,
-        });
+    let mut tells_request = terms.iter().any(|term| term.is_requested);
+    for term in terms {
+        let values = term.params.iter().filter_map(|number| Some((number, shape.params.get(number)?)));
         let value_bytes: usize = values.clone().map(|(_, value)| value.len()).sum();
-        match told(term, shape, returned).filter(|text| text.len() + value_bytes <= room) {
+        match term.text.as_ref().filter(|text| text.len() + value_bytes <= room) {
             Some(text) => {
                 room -= text.len() + value_bytes;
                 conditions.push(format!("({text})"));
                 params.extend(values.map(|(number, value)| (number.to_string(), json!(value))));
             }
             None => {
-                tells_request &= !term.iter().any(is_requested);
-                fixed.extend(fixed_column(term, returned));
+                tells_request &= !term.is_requested;
+                fixed.extend(&term.fixed_column);
             }
         }
     }
@@ -177,7 +211,7 @@ mod tests {
             origins: [(1, Origin::Claim), (2, Origin::Client)].into(),
             ..Shape::default()
         };
-        rule_of(&shape, &["id", "owner", "done", "stage"].into(), MAX_BYTES).into()
+        rule_of(&shape, &terms_to_tell(&shape, &["id", "owner", "done", "stage"].into()), MAX_BYTES).into()
     }
 
     #[test]

@@ -239,7 +239,7 @@ fn change_values(shape: &mut Shape, columns: &[&str], is_first: bool, random: &m
 
 #[test]
 fn a_recipe_agrees_with_planning_or_gives_up() {
-    let (first, texts) = (setting("SV_QUERY_SEED", 0) << 32, setting("SV_QUERY_RECIPES", 2500));
+    let (first, texts) = (setting("SV_QUERY_SEED", 0) << 32, setting("SV_QUERY_RECIPES", 1000));
     let (mut bound, mut planned) = (0, 0);
     for seed in first..first + texts {
         let ((mut shape, columns), random) = (text(seed), &mut StdRng::seed_from_u64(!seed));

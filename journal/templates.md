@@ -1,0 +1,56 @@
+# A plan for each text
+
+## The problem
+
+At `4bf6f264` every query was parsed, bound and planned, which was a quarter of a serve node's time for an opening. A narrowed query now needs two plans, its own and its scope's, and after a failover a million queries must be admitted in two seconds. A census of Kestrel's screens had found that 227 texts predicted all of 259,000 plans.
+
+The difficulty is that a plan can depend on its values. These are all the ways that reading the binder and the planner found:
+
+| a value decides | where |
+|---|---|
+| a boolean or a NULL that stays in the plan, as in `done = $1`, `$1 = ''` or `nullif($1, '')` | `bind/typed.rs` |
+| whether a list is empty, has one item, or is short enough for a composite or a unique key, and which charge applies | `bind/compare.rs`, `bind/scalar.rs`, `paths.rs`, `paths/client_keys.rs` |
+| a range's grid, a prefix's length, a jsonb path, and whether any of those is a key at all | `lookups.rs` |
+| whether two lists under `OR` are joined, or a route has the same keys as a path | `Expr::any`, `paths.rs` |
+| whether a relation's subquery is implied by its parent's | `relations/implied.rs` |
+| the moment that is compared with `now()`, and whether the time zone matters | `clock.rs`, `bind/zone.rs` |
+| an error: a cast, a pattern, a rounded item, a zero byte, or one of four bounds on size and work | |
+
+## Options
+
+Only the last was built. The figures for the others are estimates.
+
+| option | why not |
+|---|---|
+| Accept a parameter only if it goes through a cast into a comparison or a key | It was the first design. But even `a = $1 AND b = $2` derives a composite key, and `id = ANY($1)` has a charge for each length. Each further case would repeat a rule of the planner's in a second place. |
+| Keep the syntax tree, and bind and plan again | It saves only the parsing. |
+| Derive the constants, and run the choice of access paths again to compare it | It is exact without touching that code, but takes some 50 allocations for each select, and so 5 to 10 µs. |
+| Key the cache by the lengths of lists as well | `= ANY($1)` would have a plan for each length, and it does nothing for ranges. |
+| **Record what planning does with the values** | Chosen. |
+
+[The recorder](../crates/query/src/recipe.rs) is given each function that derives a constant or makes a decision. It calls the function, and keeps it with the outcome. So a rule is written once, and a recipe is those functions in order. A text has up to 16 recipes, one for each course that planning has taken. Reading a constant in the ordinary way pins it to its present text, so a rule that was not converted, such as the field of `date_trunc`, costs a recipe for each value and is still right.
+
+A recipe gives up, and the query is planned as before, if a list has a NULL or over 1,024 items, or the values take over 262,144 steps. No recipe is kept for a plan that earlier statistics chose, or that avoids a group which is too large.
+
+[The cache](../crates/serve/src/templates.rs) holds a template for as long as the epoch, the catalog and the columns' leases last. A change to the catalog drops nothing at once, since freeing thousands of plans would stall the worker. It evicts stale templates first, then those that only one user has used, and then the least recently used. It asks the account for its share of any excess only once a second. Asking at each insertion would evict more than it added for as long as the row cache kept the account near its mark.
+
+## What it gained
+
+`cargo bench -p sv-query --bench recipes`, in release without LTO, on a 32-core Xeon VM with a load average over 100. Each figure is the best of 200 rounds, in one run. The named shape has two nested subqueries. Binding includes the cache's key and `Query::hash`.
+
+| µs | parse and plan | and record | bind | `paths_hash` | bytes charged |
+|---|--:|--:|--:|--:|--:|
+| a whole named shape | 68 | 81 | 1.6 | 0.2 | 8,400 |
+| narrowed by two equalities | 85 | 82 | 3.1 | 0.2 | 10,800 |
+| a later page of a window | 120 | 129 | 3.3 | 0.2 | 11,200 |
+| `ILIKE` | 110 | 107 | 3.5 | 0.2 | 10,900 |
+| one row and its relation | 168 | 174 | 4.1 | 0.2 | 17,900 |
+| `id = ANY($1)`, with 100 ids | 122 | 126 | 46 | 2.1 | 9,500 |
+| a range, with no named shape | 21 | 23 | 2.5 | 0.2 | 6,600 |
+
+The floor is about 1 µs, for the three to six BLAKE3 hashes that handles fix. A list costs 0.45 µs an item, because its text is parsed, printed and parsed again, as in planning.
+
+## How it is tested
+
+- A debug build plans each query that a template has answered, and compares the two. So do all the simulations.
+- [A random test](../crates/query/tests/query/recipes.rs) gives each text 16 sets of awkward values, with claims, narrowing, windows, aggregates and relations. Every recipe that accepts a set must agree with planning. It passed on 15,000 texts.
