@@ -28,6 +28,8 @@ pub struct Config {
     pub window_bytes: usize,
     /// The row cache, which by default takes whatever the account leaves. Tests lower it, to have the store read.
     pub cached_row_bytes: usize,
+    /// Whether narrowed queries are lenses on their named shapes. They are exact, but resume more slowly than subscriptions do.
+    pub derives_narrowed_queries: bool,
     /// The greatest limit that a window may have.
     pub max_window_rows: u32,
     pub max_subscriptions: usize,
@@ -72,6 +74,7 @@ impl Default for Config {
             buffer_bytes,
             window_bytes,
             cached_row_bytes: usize::MAX,
+            derives_narrowed_queries: false,
             max_window_rows: 1000,
             max_subscriptions,
             recent_commits: 1 << 20,

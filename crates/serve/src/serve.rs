@@ -336,6 +336,7 @@ impl Serve {
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
         if let (Source::Engine(host), Some(_)) = (&self.source, &shape.narrowing)
+            && self.front.config.derives_narrowed_queries
             && let Some(derived) = Box::pin(self.narrow(host, shape)).await?
         {
             return Ok(derived);

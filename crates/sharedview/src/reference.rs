@@ -28,7 +28,7 @@ fn flag(flag: &Arg) -> String {
 }
 
 fn flags(command: &Command) -> String {
-    let flags = Vec::from_iter(command.get_arguments());
+    let flags = Vec::from_iter(command.get_arguments().filter(|flag| !flag.is_hide_set()));
     let section = |flags: &[&Arg]| {
         let items: String = flags.iter().copied().map(flag).collect();
         format!("\n### {}\n\n{items}", flags[0].get_help_heading().unwrap_or("Node"))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use sv_engine::{Candidate, Event, Progress};
 use sv_lens::Advanced;
-use sv_model::{Position, Priority, planted};
+use sv_model::{Position, Priority};
 
 use super::{Feed, Step, Until};
 use crate::client::ScopeReader;
@@ -26,7 +26,7 @@ impl Feed {
         let (Some(narrowed), Some(memory)) = (&self.client.narrowed, &mut self.memory) else {
             return Some(step);
         };
-        narrowed.is_open(&self.client.shared).ok().or(planted!("lens-outlives-migration").then_some(()))?;
+        narrowed.is_open(&self.client.shared).ok()?;
         let whole = whole_transactions(&step);
         if whole.is_empty() {
             return matches!(step.reached, Progress::Through(_)).then_some(step);

@@ -69,14 +69,18 @@ async fn rows_before_refetch(projects: i64) -> usize {
 
 /// A user joins or leaves a team with so many tasks. Returns the pages that the channel waited for, and whether the
 /// count then refetched.
-async fn pages_of_a_move(shape: Shape, tasks: i64, change: i64) -> (usize, bool) {
+async fn pages_of_a_move(
+    shape: Shape,
+    (tasks, change): (i64, i64),
+    derives_narrowed_queries: bool,
+) -> (usize, bool) {
     const PAGE_BYTES: usize = 1 << 20;
     let world = kestrel();
     world.commit((0..50).map(|project| put(TEAM_PROJECTS, project, 1, project)));
     world.commit((0..tasks).map(|id| put(TASKS, id, id % 50, i64::from(id % 1001 == 0))));
     world.commit([put(MEMBERS, 1, 1, -change)]);
     let config = Config { page_bytes: PAGE_BYTES, buffer_bytes: 1 << 20, ..Config::default() };
-    let serve = world.serve(config).await;
+    let serve = world.serve(Config { derives_narrowed_queries, ..config }).await;
     let sync = async |it: Subscription, handle| {
         Ok(Resumption { received: Received::Through(it.head()), handle: Some(handle), ..NEW })
     };
@@ -101,9 +105,9 @@ async fn one_with_a_search_holds_up_its_channel_for_only_some_pages_of_a_large_m
     for (tasks, change) in [(10_000, 1), (150_000, 1), (150_000, -1)] {
         for is_derived in [false, true] {
             // A lens reads the count's rows twice, and so needs no refetch.
-            let filter =
-                format!("{} {} assignee > 0", visible_to(1), if is_derived { "NARROWED BY" } else { "AND" });
-            let (pages, is_refetched) = pages_of_a_move(counted(&filter, "count(*)"), tasks, change).await;
+            let filter = format!("{} NARROWED BY assignee > 0", visible_to(1));
+            let (pages, is_refetched) =
+                pages_of_a_move(counted(&filter, "count(*)"), (tasks, change), is_derived).await;
             assert!(pages <= 4, "{pages} pages of {tasks} tasks");
             assert_eq!(is_refetched, tasks > 10_000 && !is_derived);
         }
@@ -116,6 +120,6 @@ async fn one_with_a_search_holds_up_its_channel_for_only_some_pages_of_a_large_m
 async fn known_issue_so_does_one_whose_user_is_charged_for_bytes() {
     let mut shape = counted(&format!("{} AND assignee > $1", visible_to(1)), "count(*)");
     (shape.params, shape.origins) = ([(1, "0".into())].into(), [(1, Origin::Client)].into());
-    let (pages, _) = pages_of_a_move(shape, 150_000, 1).await;
+    let (pages, _) = pages_of_a_move(shape, (150_000, 1), false).await;
     assert!(pages <= 4, "the channel waited for {pages} pages");
 }

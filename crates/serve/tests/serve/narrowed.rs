@@ -7,6 +7,10 @@ use sv_serve::{Config, Feed, Operation, Refusal, Serve, Subscription};
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, put, visible_to};
 use crate::world::{shape, values};
 
+fn with_lenses() -> Config {
+    Config { derives_narrowed_queries: true, ..Config::default() }
+}
+
 /// One of a user's screens: the tasks that they may see, narrowed by the text.
 async fn screen(serve: &Serve, user: i64, text: &str) -> Subscription {
     serve.subscribe(&shape("tasks", &format!("{} NARROWED BY {text}", visible_to(user)))).await.unwrap()
@@ -46,7 +50,7 @@ async fn all_of_a_users_screens_share_one_subscription_and_a_change_inside_a_win
     let world = kestrel();
     world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
     world.commit((10..20).map(|task| put(TASKS, task, 7, task)));
-    let serve = world.serve(Config::default()).await;
+    let serve = world.serve(with_lenses()).await;
     let mut feeds = Vec::new();
     for least in 10..15 {
         let text = format!("assignee + 0 >= {least} ORDER BY id LIMIT 2");
@@ -70,7 +74,7 @@ async fn a_window_is_refilled_from_the_position_of_the_change_that_emptied_it() 
     let world = kestrel();
     world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
     world.commit((10..20).map(|task| put(TASKS, task, 7, 1)));
-    let serve = world.serve(Config::default()).await;
+    let serve = world.serve(with_lenses()).await;
     let (_, mut feed) = open(&screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await).await;
     world.commit([put(TASKS, 10, 7, 2)]);
     let end = world.commit([(TASKS, 12, None)]);
@@ -87,7 +91,7 @@ async fn a_large_grant_gives_a_window_only_the_rows_that_enter_it() {
     let world = kestrel();
     world.commit([put(TEAM_PROJECTS, 1, 1, 7)]);
     world.commit((0..20_000).map(|task| put(TASKS, task, 7, 1)));
-    let config = Config { page_bytes: 4 << 10, buffer_bytes: 16 << 10, ..Config::default() };
+    let config = Config { page_bytes: 4 << 10, buffer_bytes: 16 << 10, ..with_lenses() };
     let serve = world.serve(config).await;
     let (ids, mut feed) = open(&screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await).await;
     assert!(ids.is_empty());
@@ -103,7 +107,7 @@ async fn a_large_grant_gives_a_window_only_the_rows_that_enter_it() {
 async fn a_filter_that_fails_on_a_row_ends_that_screen_alone() {
     let world = kestrel();
     world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7), put(TASKS, 10, 7, 1)]);
-    let serve = world.serve(Config::default()).await;
+    let serve = world.serve(with_lenses()).await;
     let (_, mut dividing) = open(&screen(&serve, 1, "10 / assignee > 0").await).await;
     let (_, mut other) = open(&screen(&serve, 1, "assignee + 0 < 5").await).await;
     let end = world.commit([put(TASKS, 11, 7, 0)]);
@@ -116,7 +120,7 @@ async fn a_screen_goes_on_with_its_own_subscription_when_its_user_may_see_too_ma
     let world = kestrel();
     world.commit((0..5000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
     world.commit([put(MEMBERS, 1, 1, 1), put(TASKS, 10, 4321, 1)]);
-    let serve = world.serve(Config::default()).await;
+    let serve = world.serve(with_lenses()).await;
     let subscription = screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await;
     assert_eq!(serve.status().subscriptions, 1);
     let (ids, mut feed) = open(&subscription).await;
@@ -129,7 +133,7 @@ async fn a_screen_goes_on_with_its_own_subscription_when_its_user_may_see_too_ma
 async fn a_query_that_many_clients_of_a_crowded_shape_open_gets_one_subscription() {
     let world = kestrel();
     world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
-    let serve = world.serve(Config::default()).await;
+    let serve = world.serve(with_lenses()).await;
     let mut clients = Vec::new();
     for assignee in 0..300 {
         clients.push(screen(&serve, 1, &format!("assignee + 0 = {assignee}")).await);

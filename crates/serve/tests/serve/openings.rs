@@ -18,9 +18,7 @@ async fn two_users() -> (std::sync::Arc<World>, Serve) {
     world.commit([1, 2].map(|user| put(MEMBERS, user, user, user)));
     let serve = world.serve(Config { cached_row_bytes: 0, ..Config::default() }).await;
     for user in [1, 2] {
-        let subscription = serve.subscribe(&shape("tasks", &visible_to(user))).await.unwrap();
-        subscription.hydrate().await.unwrap();
-        subscription.take_source_bytes();
+        serve.subscribe(&shape("tasks", &visible_to(user))).await.unwrap().hydrate().await.unwrap();
     }
     (world, serve)
 }

@@ -179,6 +179,7 @@ fn serve_config(random: &mut StdRng, retention: Duration, tuning: sv_serve::Tuni
         buffer_bytes: sized(random, 13, 24),
         window_bytes: sized(random, 11, 18),
         cached_row_bytes: sized(&mut random.clone(), 8, 24),
+        derives_narrowed_queries: random.clone().random::<u64>() % 4 > 0,
         linger: Duration::from_secs(random.random_range(0..3)),
         lease: Duration::from_secs(sized(random, 0, 3) as u64),
         retention,
