@@ -2,6 +2,36 @@
 
 [The new path](new-path.md) says why a narrowed query is derived from its scope, and why each feed pulls. This entry has the decisions inside [the lens](../crates/lens/src/lib.rs) and [its use](../crates/serve/src/narrowing.rs).
 
+## The first measurement was a loss
+
+Lenses are exact, and are **off by default**. `4dd97d13` had them on, with the row cache. It ran a tenth of screens on three serve nodes with no edges, three times in turn with `4bf6f264`, on a 32-core EPYC VM that ran nothing else:
+
+```sh
+kestrel run --profile machine --mix screens --subscriptions 4000 --clients 15000 --rows 3000000 \
+    --commits-per-second 2500 --views 0.1 --serve-nodes 3 --client-cores 8 --seed 1 --seconds 30
+```
+
+| range of three runs | `4bf6f264` | `4dd97d13` |
+|---|--:|--:|
+| wrong answers | 0 | 0 |
+| engine cores | 5.35–5.78 | 5.10–5.63 |
+| memory, as the gate counts it | 5.80–5.87 | 4.21–4.38 |
+| p50 of a change, ms | 5.6–6.1 | 4.6–4.8 |
+| p99 of all changes, ms | 537–754 | **6,455–7,700** |
+| failover, s | 5.8–6.2 | **14.4–15.8** |
+| p50 of a first sync, ms | 43–47 | **272–293** |
+| gathering, s | 18–19 | **28** |
+
+The expectation was a large saving of CPU, and there was none. The run kills a serve node, so 5,000 clients resume at once, and no figure separates that from the steady load.
+
+The cause is not known. These are the suspects:
+
+- `give_turns` lets lenses have about a quarter of one thread while the runtime is busy.
+- A resumed window has forgotten its rows, and reads them again. Each such read first asks the engine for its scope's groups, in the queue of first syncs, so a live change that needs a refill waits behind all the resumes.
+- A channel's checkpoint waits for its slowest lens.
+
+`SHAREDVIEW_LENSES=true` turns them on. Three in four of the simulation's nodes have them, so both ways are compared with the recorded streams. The switch is to be deleted when they win.
+
 ## The same stream both ways
 
 A lens gives the pages and events of the query's own subscription, in the same order and under the same handle. So a client can move between a node that derives its query and one that does not, and a lens can give up between any two transactions.
@@ -43,11 +73,12 @@ The numbers 8, 256 and 4,096 are guesses, and no other values were measured.
 - **A lens crossed every transaction of over one page,** which can cost sixteen times as much as reading it. It now reads four pages first. This and a bound on the work of one step came from reading that test, and were a wrong guess at its failure.
 - **Each lens of a resumed channel caught its scope up separately.** Their requests reach the driver together, so equal ones now share one answer.
 
-Three planted bugs, `lens-*`, show that the simulation sees a lens's mistakes.
+Two planted bugs, `lens-*`, show that the simulation sees a lens's mistakes. A third took away the check for a migration in `narrow_now`. It survived 300 seeds of `screens`, so that check has no test.
 
 ## Not done
 
 - Nodes behind edges derive nothing, because an edge of the old kind asks for a tail by its query.
+- A lens takes its scope's count of bytes that the source read. That can include an earlier sync by another user of the scope, which the lens's user is then charged for. It needs a count of its own before lenses are the default.
 - Every lens of a scope tests each of its changes. Nothing indexes lenses by their keys, so a crowded scope with many different filters costs their product.
 - A scope still works out a very large move, though its lenses cross it with two reads.
 - A scope reads every queryable column, so wide ones are not omitted from the log.
