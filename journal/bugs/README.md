@@ -16,6 +16,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [A claim that only the API reads misfiles a write](claim-that-only-the-api-reads-misfiles-a-write.md), which is open
 - [Reads of many partitions made the application's writes fail](reads-of-many-partitions-make-the-applications-writes-fail.md): `field/reads-of-many-partitions-make-the-applications-writes-fail`
 - [A wait to write the watermark was taken for a locked table](watermark-is-taken-for-a-locked-table.md)
+- [The row cache had a change twice](row-cache-repeated-a-change.md), before it was released
 - [A subscriber of a standby stopped at the upgrade](subscriber-of-a-standby-stops-at-the-upgrade.md): `reread/subscriber-of-a-standby-stops-at-the-upgrade`
 - [One client of a proxy vouched for another](one-proxied-client-vouches-for-another.md), and [a handle from an earlier release had no term](old-handle-has-no-term.md)
 - [A first file of shapes came back after one that had a pool](first-file-returns-after-one-with-a-pool.md)

@@ -99,6 +99,8 @@ pub(crate) struct Logged {
 pub(crate) struct Cached {
     pub group: Group,
     pub arranged: Arc<Arranged>,
+    /// The writer gives it only later changes, even once a fill has brought earlier ones from the store.
+    pub added_at: Position,
     pub state: Mutex<State>,
 }
 
@@ -162,7 +164,7 @@ impl Cached {
             charge: memory.reserve(demand, fixed_bytes)?,
             fixed_bytes,
         };
-        Some(Cached { group, arranged, state: Mutex::new(state) })
+        Some(Cached { group, arranged, added_at: since, state: Mutex::new(state) })
     }
 
     /// Whether the state, which is this group's, has all that the read needs.

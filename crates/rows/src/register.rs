@@ -184,7 +184,7 @@ impl Groups {
         let rows = ChangedRows::new([&change.old, &change.new], &self.memory);
         for cached in held {
             let mut state = cached.state.lock();
-            if state.phase == Phase::Followed && state.since < position {
+            if state.phase == Phase::Followed && state.since.max(cached.added_at) < position {
                 let are_inside = sides.each_ref().map(|keys| keys.binary_search(&cached.group.key).is_ok());
                 match rows.clone() {
                     Some(rows) => state.append(Logged { position, xid, rows, are_inside }),

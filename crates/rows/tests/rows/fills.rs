@@ -11,6 +11,8 @@ use sv_limits::Class;
 use sv_model::value::{Collator, TextOrder};
 use sv_model::{Position, Priority, SortType, Want};
 use sv_ports::{Read, Store, Tab};
+use tokio::runtime::Handle;
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use crate::world::*;
@@ -169,17 +171,20 @@ impl Collator for Interrupting {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_group_that_is_added_in_the_middle_of_a_batch_has_all_of_that_batch() {
-    plant_bug();
+/// Project 0 is cached in an order whose collator can interrupt the writer, and project 1 is not cached.
+async fn interruptible() -> (World, Interrupting, Position) {
     let (mut world, collator) = (World::roomy(), Interrupting::default());
     let at = put_projects(&mut world, 2);
     let ty = SortType::Collated { order: TextOrder::new("interrupting", collator.clone()), is_padded: false };
-    world
-        .narrowed
-        .read(world.read(groups(0, [0]), first_rows(at, order(&[(TITLE, ty)], false), 1)))
-        .await
-        .unwrap();
+    let read = world.read(groups(0, [0]), first_rows(at, order(&[(TITLE, ty)], false), 1));
+    world.narrowed.read(read).await.unwrap();
+    (world, collator, at)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_added_in_the_middle_of_a_batch_has_all_of_that_batch() {
+    plant_bug();
+    let (mut world, collator, _) = interruptible().await;
 
     // The writer has passed the deletion by the time that it sorts the busy project's changes.
     let (cache, read) = (world.narrowed.clone(), rows_of(&world, [1]));
@@ -189,4 +194,20 @@ async fn a_group_that_is_added_in_the_middle_of_a_batch_has_all_of_that_batch() 
     assert!(collator.0.lock().is_none());
     world.pass(1).await;
     assert_eq!(world.cache.read(rows_of(&world, [1])).now_or_never().unwrap().unwrap().items.len(), 99);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_whose_fill_ends_in_the_middle_of_a_batch_has_each_change_once() {
+    let (mut world, collator, after) = interruptible().await;
+    let (cache, read, runtime) = (world.narrowed.clone(), rows_of(&world, [1]), Handle::current());
+    let fill = move || drop(block_in_place(|| runtime.block_on(cache.read(read))).unwrap());
+    *collator.0.lock() = Some(Box::new(fill));
+
+    // The writer comes to the deletion after the fill has taken it from the store.
+    world.commit((0..40).map(|id| (id, Some(Task::typical(id, 0, 1)))));
+    let through = world.commit([(100, None)]);
+    world.deliver(usize::MAX);
+    assert!(collator.0.lock().is_none());
+    let changes = world.cache.read(world.read(groups(0, [1]), Want::Changes { after, through }));
+    assert_eq!(changes.now_or_never().expect("they are cached").unwrap().items.len(), 1);
 }
