@@ -2,10 +2,10 @@
 
 use anyhow::{Result, ensure};
 use sv_model::Catalog;
-use sv_postgres::{Config, doctor};
+use sv_postgres::{Config, PostgresSource, doctor};
 use sv_testbed::{Postgres, PostgresOptions, Scratch, eventually};
 
-use crate::follower::{Follower, LIMIT, admit, dumpable, start, until, url_as};
+use crate::follower::{Follower, LIMIT, admit, dumpable, source_config, start, until, url_as};
 
 on_each_version!(
     restoring_data_fails_nothing_and_costs_no_refetch,
@@ -31,8 +31,10 @@ async fn with_each_role(options: PostgresOptions) -> Result<[(Postgres, String);
 
 /// Opens sessions, as ingest would, until one has joined the table and streamed a change to it.
 async fn follow(postgres: &Postgres, url: &str) -> Result<Follower> {
+    // The source remembers that its slot cannot be decoded, and replaces it for the next session.
+    let source = PostgresSource::new(source_config(url))?;
     eventually("a working session", LIMIT, async || {
-        let mut follower = Follower::open(url, Catalog::default()).await?;
+        let mut follower = Follower::take(&source, Catalog::default()).await?;
         follower.opened.session.record_broadcast_limit().await?;
         follower.join("t").await?;
         postgres.execute("UPDATE t SET id = 1").await?;
