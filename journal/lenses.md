@@ -2,7 +2,7 @@
 
 [The new path](new-path.md) says why a narrowed query is derived from its scope, and why each feed pulls. This entry has the decisions inside [the lens](../crates/lens/src/lib.rs) and [its use](../crates/serve/src/narrowing.rs).
 
-## The first measurement was a loss
+## A loss, and then a small gain
 
 Lenses are exact, and are **off by default**. `4dd97d13` had them on, with the row cache. It ran a tenth of screens on three serve nodes with no edges, three times in turn with `4bf6f264`, on a 32-core EPYC VM that ran nothing else:
 
@@ -24,13 +24,21 @@ kestrel run --profile machine --mix screens --subscriptions 4000 --clients 15000
 
 The expectation was a large saving of CPU, and there was none. The run kills a serve node, so 5,000 clients resume at once, and no figure separates that from the steady load.
 
-The cause is not known. These are the suspects:
+The first guesses were the scheduler's quarter of a thread, refills that queue behind resumes, and checkpoints that wait for the slowest lens. Lenses were turned off before any was tested.
 
-- `give_turns` lets lenses have about a quarter of one thread while the runtime is busy.
-- A resumed window has forgotten its rows, and reads them again. Each such read first asks the engine for its scope's groups, in the queue of first syncs, so a live change that needs a refill waits behind all the resumes.
-- A channel's checkpoint waits for its slowest lens.
+**The likely cause was planning.** A subscription is found by its name, but a lens is planned at every admission, so 60,000 resumed queries were each planned again. `73920182` adds plans that are made once for each text. The same command then gave these, in one run each under `perf record`:
 
-`SHAREDVIEW_LENSES=true` turns them on. Three in four of the simulation's nodes have them, so both ways are compared with the recorded streams. The switch is to be deleted when they win.
+| `73920182` | lenses off | lenses on |
+|---|--:|--:|
+| engine cores | 5.44 | 4.70 |
+| memory | 5.86 | 4.24 |
+| p99 of the worst period, ms | 1,466 | 909 |
+| failover, s | 5.4 | 3.2 |
+| first rows of a view, p99 in s | 2.7 | 1.7 |
+
+That is a gain, but far from the goal of a quarter of the cost. The profile is flat: allocation is 2.6% of all samples, deflate 1.9%, and nothing else is over 1%. Lenses stay off until that run has been repeated and the charging fault under "Not done" is fixed.
+
+`SHAREDVIEW_LENSES=true` turns them on. Three in four of the simulation's nodes have them, so both ways are compared with the recorded streams. The switch is to be deleted when they become the default.
 
 ## The same stream both ways
 

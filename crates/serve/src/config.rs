@@ -28,7 +28,7 @@ pub struct Config {
     pub window_bytes: usize,
     /// The row cache, which by default takes whatever the account leaves. Tests lower it, to have the store read.
     pub cached_row_bytes: usize,
-    /// Whether narrowed queries are lenses on their named shapes. They are exact, but resume more slowly than subscriptions do.
+    /// Whether narrowed queries are lenses on their named shapes. It is for tests and benchmarks.
     pub derives_narrowed_queries: bool,
     /// The greatest limit that a window may have.
     pub max_window_rows: u32,

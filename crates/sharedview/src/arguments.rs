@@ -324,7 +324,7 @@ pub struct LimitArguments {
     /// The greatest `limit` that a window may have.
     #[arg(long, env = "SHAREDVIEW_MAX_WINDOW_ROWS", value_name = "COUNT", default_value_t = 1000)]
     pub max_window_rows: u32,
-    /// For tests and benchmarks of lenses, until they are faster than subscriptions and take their place.
+    /// For tests and benchmarks of lenses, until they become the default.
     #[arg(long, env = "SHAREDVIEW_LENSES", hide = true, action = clap::ArgAction::Set, default_value_t = false)]
     pub lenses: bool,
     /// The time between batches of the log at 50,000 commits a second or more. A longer one trades latency for CPU.
