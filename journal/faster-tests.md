@@ -49,8 +49,8 @@ Nextest starts tests strictly in order. A wide test at the head of the queue the
 - **Nextest cannot be run as a bare program.** The upgrade tests call Cargo, and only `cargo nextest` passes the toolchain on. Without it, one library's own `rust-toolchain` file chose a compiler that was not installed.
 - **Two releases cannot be unpacked at once.** They share their files in the target folder, so the second would have taken the first's build for its own. A lock now covers the unpacking, the build and the copy. This was found by reading.
 
-## What is not measured
+## What it takes
 
-The machine was shared, so neither `make test` nor `make check` was timed as a whole when this was chosen. Each step was run by itself, and about 450 of the 2,200 tests were run under nextest. From the table we expect about 15 minutes for the first on 32 cores. We expect about three for the second, of which the engine's random tests are half.
+`make test` took 982 s in a clean clone of `73920182`, on 32 cores that other builds shared, though at a lower priority. Of that, 684 s was the pool of 2,252 tests. `make check` has not been timed.
 
 A later run at a load of 110 had failures that were not all the load's. One was [a real wait for a lock](bugs/watermark-is-taken-for-a-locked-table.md). Another showed that the fault campaign's guard on old offsets had gone blind, since it forged them without a hash, and [those are now always refused](bugs/bare-offset-keeps-what-a-restore-undid.md). Only its planted leak showed that.
