@@ -1,6 +1,6 @@
 //! The feeds' side of a node: what its clients know of the log, and the ways to wait for it.
 //!
-//! It sees no rows and no engine. A serve node's driver keeps it up to date, and so do an edge's links.
+//! It sees no rows and no engine. The driver keeps it up to date.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,11 +23,9 @@ use crate::held_pages::HeldPages;
 use crate::kept_shape::Dictionaries;
 use crate::lane::{Frontier, Lane};
 use crate::named_shapes::{NamedShapes, ShapesJudge};
-use crate::outbox::{Outbox, Outboxes};
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
 use crate::registry::Registry;
-use crate::wire::Place;
 use crate::witnesses::Witnesses;
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
@@ -44,7 +42,7 @@ const CONCURRENT_ENCODERS: usize = 16;
 /// Nobody is waiting for these, and each may have the source fill new groups.
 const CONCURRENT_PATH_CHANGES: usize = 4;
 
-/// [`sv_ports::Log::current_epoch`], which an edge asks a serve node for.
+/// [`sv_ports::Log::current_epoch`].
 pub(crate) type CurrentEpoch =
     Box<dyn Fn() -> BoxFuture<'static, Result<Option<Epoch>, Refusal>> + Send + Sync>;
 
@@ -66,14 +64,9 @@ pub(crate) struct Front {
     due: Frontier,
     /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
     pub awaited: Frontier,
-    /// Whether the process fails its health check.
-    pub is_failing: AtomicBool,
-    /// How many reads have failed through a fault, here or on an edge's nodes.
-    pub failed_reads: AtomicU64,
     /// Whether a query has been asked for since this was last cleared.
     pub has_arrival: AtomicBool,
     pub commits: Mutex<Commits>,
-    pub outboxes: Outboxes,
     pub hearing: Hearing,
     pub held_pages: HeldPages,
     pub recent: RecentFrontiers,
@@ -107,7 +100,6 @@ impl Front {
             forms: Forms::default(),
             config,
             current_epoch,
-            outboxes: Outboxes::default(),
             store,
             ingest,
             head_of_primary: SharedReading::new(sv_ports::PRIMARY_CHECK_INTERVAL),
@@ -118,8 +110,6 @@ impl Front {
             at_ticks: Default::default(),
             due: Frontier::default(),
             awaited: Frontier::default(),
-            is_failing: AtomicBool::new(false),
-            failed_reads: AtomicU64::new(0),
             has_arrival: AtomicBool::new(false),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
@@ -144,10 +134,7 @@ impl Front {
         self.recent.forget();
         self.due.set(Position::default());
         self.witnesses.start(position);
-        self.move_to(epoch, Mark::whole(position), |commits| {
-            commits.forget();
-            self.outboxes.break_all();
-        });
+        self.move_to(epoch, Mark::whole(position), Commits::forget);
         self.hearing.note(false);
     }
 
@@ -156,24 +143,8 @@ impl Front {
         self.witnesses.note(batch);
         self.move_to(batch.epoch, batch.to, |commits| {
             commits.note(batch);
-            self.outboxes.note(batch);
         });
         self.hearing.note(true);
-    }
-
-    /// Goes on from later in the same history. The store has the times of the commits in between.
-    pub fn skip_to(&self, epoch: Epoch, mark: Mark) {
-        self.witnesses.skip_to(mark.frontier());
-        self.move_to(epoch, mark, Commits::forget);
-    }
-
-    /// An outbox that is given all of the log after the place. There is none until the node has started.
-    pub fn open_outbox(&self) -> Option<(Arc<Outbox>, Place)> {
-        let _no_batch_meanwhile = self.commits.lock();
-        let ((epoch, mark), registry) = (self.progress.get()?, self.registry.read());
-        let place =
-            Place { epoch, mark, catalog: registry.catalog.clone(), catalog_since: registry.catalog_since };
-        (epoch == registry.epoch).then(|| (self.outboxes.open(), place))
     }
 
     fn move_to(&self, epoch: Epoch, mark: Mark, change: impl FnOnce(&mut Commits)) {
@@ -192,7 +163,6 @@ impl Front {
             let mut commits = self.commits.lock();
             commits.tick(self.frontier());
             self.due.set(match PROMISED_DELAY.checked_sub(log_lag) {
-                // The timeline starts afresh when an edge skips some commits, and what was due stays so.
                 Some(age) => (commits.timeline.position_ago(age, Position::default()))
                     .unwrap_or(self.due.get().min(self.frontier())),
                 None => Position(u64::MAX),
@@ -207,7 +177,6 @@ impl Front {
 
     /// Clients may be waiting for it, and that is no absence of theirs.
     pub fn note_failed_read(&self) {
-        self.failed_reads.fetch_add(1, Relaxed);
         self.recent.forget();
     }
 

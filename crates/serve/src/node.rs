@@ -1,4 +1,4 @@
-//! The engine's side of a serve node, which an edge does not have.
+//! The engine's side of a serve node.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

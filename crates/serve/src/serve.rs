@@ -7,14 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::FutureExt;
 use sv_engine::TICK;
 use sv_model::{Catalog, Epoch, Incarnation, Position};
-use sv_ports::{Ingest, Log, Relays, Store};
+use sv_ports::{Ingest, Log, Store};
 use sv_query::Shape;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
 use crate::config::Config;
-use crate::edge::{Edge, Supply};
 use crate::front::{Front, PATIENCE};
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
@@ -23,11 +22,10 @@ use crate::narrowed::{Audiences, Host, give_turns};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
-use crate::registry::name_of;
+use crate::registry::{Paths, name_of};
 use crate::shared::Shared;
 use crate::source_snapshots::SourceSnapshots;
 use crate::subscription::Subscription;
-use crate::wire::Paths;
 use crate::{driver, hearing};
 
 #[derive(Clone, Debug)]
@@ -41,16 +39,9 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Serve {
     front: Arc<Front>,
-    source: Source,
+    host: Arc<Host>,
     snapshots: Arc<SourceSnapshots>,
     _tasks: Arc<JoinSet<Infallible>>,
-}
-
-/// What fills the tails.
-#[derive(Clone)]
-enum Source {
-    Engine(Arc<Host>),
-    Edge(Arc<Edge>),
 }
 
 impl Front {
@@ -82,30 +73,13 @@ impl Serve {
         };
         let front = Arc::new(Front::new(config, Box::new(current_epoch), store, ingest));
         let node = Arc::new(Node::new(front.clone(), log));
-        let host =
-            Host { planner: Planner::new(node.clone()), node: node.clone(), audiences: Audiences::default() };
-        let source = Source::Engine(Arc::new(host));
-        Serve::around(front, source, driver::run(node))
-    }
-
-    /// The same for the edge role, which takes its subscriptions from serve nodes.
-    pub fn start_edge(
-        config: Config,
-        relays: Arc<dyn Relays>,
-        store: Arc<dyn Store>,
-        ingest: Arc<dyn Ingest>,
-    ) -> Serve {
-        let edge = Edge::new(config, relays, store, ingest);
-        Serve::around(edge.front.clone(), Source::Edge(edge.clone()), edge.run())
-    }
-
-    fn around(
-        front: Arc<Front>,
-        source: Source,
-        run: impl Future<Output = Infallible> + Send + 'static,
-    ) -> Serve {
+        let host = Arc::new(Host {
+            planner: Planner::new(node.clone()),
+            node: node.clone(),
+            audiences: Audiences::default(),
+        });
         let (mut tasks, watched, returned) = (JoinSet::new(), front.clone(), front.clone());
-        tasks.spawn(run);
+        tasks.spawn(driver::run(node));
         tasks.spawn(give_turns(front.scheduler.clone()));
         tasks.spawn(async move {
             hearing::watch(&watched.hearing, &*watched.store, || watched.wake_all_clients()).await
@@ -115,15 +89,7 @@ impl Serve {
         );
         let snapshots = Arc::<SourceSnapshots>::default();
         tasks.spawn(snapshots.clone().run(front.clone()));
-        Serve { front, source, snapshots, _tasks: Arc::new(tasks) }
-    }
-
-    pub fn is_edge(&self) -> bool {
-        self.node().is_none()
-    }
-
-    fn node(&self) -> Option<&Node> {
-        if let Source::Engine(host) = &self.source { Some(&host.node) } else { None }
+        Serve { front, host, snapshots, _tasks: Arc::new(tasks) }
     }
 
     /// Fails with the reason while the node is starting, is cut off from the log, or is catching up after either.
@@ -131,30 +97,20 @@ impl Serve {
         self.front.health()
     }
 
-    /// How late the engine is. An edge has none.
-    pub fn lag(&self) -> Option<Lag> {
-        Some(self.node()?.lag())
+    /// How late the engine is.
+    pub fn lag(&self) -> Lag {
+        self.host.node.lag()
     }
 
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,
     /// since the other nodes may be just as busy.
     pub fn overload(&self) -> Option<Overload> {
-        self.lag()?.overload()
+        self.lag().overload()
     }
 
     /// Says so, if the clients of even one subscription have been waiting for their changes for several seconds.
     pub fn stall(&self) -> Option<Stall> {
-        self.lag()?.stall
-    }
-
-    /// Takes the verdict of the process's health check, which is passed on to the edges.
-    pub fn note_verdict(&self, is_healthy: bool) {
-        self.front.is_failing.store(!is_healthy, Relaxed);
-    }
-
-    /// How an edge's serve nodes are doing. A serve node has none.
-    pub fn supply(&self) -> Option<Supply> {
-        if let Source::Edge(edge) = &self.source { Some(edge.supply()) } else { None }
+        self.lag().stall
     }
 
     /// Whether a client has asked for a query since the last call.
@@ -205,12 +161,22 @@ impl Serve {
 
     /// A shape in a tenth of its memory, for a client that stays connected and has yet to be given a plan.
     pub fn keep(&self, shape: &Shape) -> KeptShape {
-        let text = blake3::hash(shape.filter.as_ref().unwrap_or(&shape.table).as_bytes());
-        self.front.dictionaries.keep(*text.as_bytes().first_chunk().expect("32 bytes"), shape)
+        self.front.dictionaries.keep_by_text(shape)
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.front.catalog()
+    }
+
+    /// The same, with its epoch and the position from which it holds. There is none until the node has started.
+    pub fn dated_catalog(&self) -> Option<(Epoch, Position, Arc<Catalog>)> {
+        self.epoch()?;
+        let registry = self.front.registry.read();
+        Some((registry.epoch, registry.catalog_since, registry.catalog.clone()))
+    }
+
+    pub fn frontier(&self) -> Position {
+        self.front.frontier()
     }
 
     /// Call it once, before any named shape is served.
@@ -224,13 +190,8 @@ impl Serve {
     }
 
     pub fn status(&self) -> Status {
-        let (subscriptions, view_bytes) = match &self.source {
-            Source::Engine(host) => {
-                let statistics = host.node.state.read().engine.statistics();
-                (statistics.subscriptions, statistics.view_bytes)
-            }
-            Source::Edge(edge) => (edge.subscriptions(), 0),
-        };
+        let statistics = self.host.node.state.read().engine.statistics();
+        let (subscriptions, view_bytes) = (statistics.subscriptions, statistics.view_bytes);
         let (epoch, mark) = self.front.progress.get().unzip();
         Status {
             epoch,
@@ -335,9 +296,9 @@ impl Serve {
 
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
-        if let (Source::Engine(host), Some(_)) = (&self.source, &shape.narrowing)
+        if shape.narrowing.is_some()
             && self.front.config.derives_narrowed_queries
-            && let Some(derived) = Box::pin(self.narrow(host, shape)).await?
+            && let Some(derived) = Box::pin(self.narrow(&self.host, shape)).await?
         {
             return Ok(derived);
         }
@@ -350,10 +311,7 @@ impl Serve {
         }
         self.front.has_arrival.store(true, Relaxed);
         self.front.refuse_withdrawn(shape)?;
-        let known = match &self.source {
-            Source::Engine(..) => self.front.registry.read().find_on(name_of(shape), &paths),
-            Source::Edge(edge) => edge.known(name_of(shape), &paths),
-        };
+        let known = self.front.registry.read().find_on(name_of(shape), &paths);
         let shared = match known {
             None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
             known => known,
@@ -363,22 +321,16 @@ impl Serve {
     }
 
     async fn make(&self, shape: &Shape, paths: Paths) -> Result<Option<Arc<Shared>>, Refusal> {
-        let name = name_of(shape);
-        match (&self.source, paths) {
-            (Source::Edge(edge), paths) => edge.subscribe(name, shape, paths).await,
-            (Source::Engine(host), Paths::Best) => {
-                let Host { node, planner, .. } = &**host;
+        let (name, Host { node, planner, .. }) = (name_of(shape), &*self.host);
+        match paths {
+            Paths::Best => {
                 if node.has_ended_scans.load(Relaxed) {
                     node.with_state(move |state| state.check_room_for(name)).await?;
                 }
                 planner.subscribe(name, shape, &[]).await.map(Some)
             }
-            (Source::Engine(host), Paths::Except(paths)) => {
-                host.planner.subscribe(name, shape, &paths).await.map(Some)
-            }
-            (Source::Engine(host), Paths::Exactly(paths)) => {
-                host.planner.subscribe_on(paths, name, shape).await
-            }
+            Paths::Except(paths) => planner.subscribe(name, shape, &paths).await.map(Some),
+            Paths::Exactly(paths) => planner.subscribe_on(paths, name, shape).await,
         }
     }
 

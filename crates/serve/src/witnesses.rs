@@ -102,12 +102,6 @@ impl Witnesses {
         *known = Known { starts, most_commits, after, reached: after, ..Known::default() };
     }
 
-    /// The batches that follow are of the same history, but begin later.
-    pub fn skip_to(&self, after: Position) {
-        let known = &mut *self.known.write();
-        (known.after, known.reached, known.recent) = (after, after, VecDeque::new());
-    }
-
     pub fn starts(&self) -> u64 {
         self.known.read().starts
     }

@@ -26,9 +26,9 @@ use crate::kept_shape::KeptShape;
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
+use crate::registry::Paths;
 use crate::registry::name_of;
 use crate::shared::{Shared, Weights};
-use crate::wire::Paths;
 
 /// About how long one of the scheduler's turns takes.
 const TURN_TIME: Duration = Duration::from_micros(250);
