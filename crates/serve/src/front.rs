@@ -3,8 +3,7 @@
 //! It sees no rows and no engine. The driver keeps it up to date.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -21,7 +20,7 @@ use crate::forms::Forms;
 use crate::hearing::Hearing;
 use crate::held_pages::HeldPages;
 use crate::kept_shape::Dictionaries;
-use crate::lane::{Frontier, Lane};
+use crate::lane::Frontier;
 use crate::named_shapes::{NamedShapes, ShapesJudge};
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
@@ -80,7 +79,6 @@ pub(crate) struct Front {
     pub scheduler: Arc<Scheduler>,
     pub shapes_judge: std::sync::OnceLock<Arc<dyn ShapesJudge>>,
     encoders: Arc<Semaphore>,
-    lanes: AtomicU64,
 }
 
 impl Front {
@@ -116,16 +114,7 @@ impl Front {
             shapes_judge: Default::default(),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
-            lanes: AtomicU64::new(0),
         }
-    }
-
-    pub fn new_lane(&self, writer: &Arc<Frontier>) -> Arc<Lane> {
-        Arc::new(Lane::new(self.lanes.fetch_add(1, Relaxed), writer.clone()))
-    }
-
-    pub fn new_held_lane(&self, writer: &Arc<Frontier>) -> Arc<Lane> {
-        Arc::new(Lane::held(self.lanes.fetch_add(1, Relaxed), writer.clone()))
     }
 
     /// The node starts afresh from the log. Its subscriptions must have ended, so that none is given a witness of what
