@@ -56,7 +56,7 @@ impl Node {
         let requests = Arc::<Requests>::default();
         let rows = front.config.row_cache(front.store.clone());
         Node {
-            gateway: Gateway::new(Arc::new(rows.clone()), front.config.lease),
+            gateway: Gateway::new(rows.clone(), front.config.lease),
             rows,
             state: RwLock::new(State::new(front.clone(), requests.clone())),
             front,
