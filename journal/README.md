@@ -187,7 +187,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Imported policies](design/imported-policies.md): what `import-rls` can prove, and what it leaves out.
 - [The file of shapes](shapes-file.md): what may stop a start, and why the log says which file replaced which.
 - [A unique index as a key](unique-keys.md): no trigger announces its loss in time, so the table is put in doubt.
-- [Screens at `73920182`](screens-at-73920182.md): the row cache and shared plans save 5% of the cores, and only a fiftieth of the load is on time.
+- [Screens at `73920182`](screens-at-73920182.md): the row cache and shared plans save 5% of the cores, first syncs are slower, and no size passes.
 - [Lenses](lenses.md): narrowed queries are derived from their named shape's subscription, exactly. They lost until plans were shared, and are still off.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
 - [Screens](screens.md): the mix costs five times its budget, and collapsed in two ways.

@@ -15,10 +15,14 @@ Each run was `tools/benchmarks/kestrel/measure target/release/sharedview screens
 | p50 of a first sync, ms | 81–84 | **311–313** | 268 | 266 |
 | gates missed | 8 | 7–8 | 6 | 1 |
 
-The one gate that a fiftieth misses is `broadcast`, which had no figure in any of these runs.
+The one gate that a fiftieth missed is `broadcast`, which had no figure in any of these runs.
+
+**That did not repeat.** On another such VM, two runs of a fiftieth at `37c8f38f` took 2.7 and 3.0 cores. Their p99 was 23 and 30 ms, but 128 and 168 ms in the worst period, and they missed `first_rows` too. The engine differs only by one fix to the row cache.
 
 ## First syncs have become slower
 
 Their median is about 265 ms at any size, so it is a wait and not work. It was already there at `4dd97d13`, before plans were shared. The cause has not been found.
 
 The first suspect is the check that a new user's stream does not begin on an old primary. Kestrel's tokens have no `iat`, so each is new to the node and pays for that check. The second is the row cache, whose first read of a group fetches all of it.
+
+A reader waits up to 250 ms for another's fill, which looked like the answer. With 25 ms, in turn with those two runs, the median fell only from 313–315 to 264–266 ms, and `first_rows` got worse. So that wait is not the main cause, and it stays.
