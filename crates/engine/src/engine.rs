@@ -15,7 +15,7 @@ pub use self::scopes::Unanswered;
 use crate::budget::Budget;
 use crate::first_sync::FirstSync;
 use crate::ids::{LoadId, PlanId, ReadId, RequestId, SubscriptionId, WorkerId};
-use crate::interface::{Effect, Ending, Fetch, FetchId, Input, ReadFailure, Reason, Statistics};
+use crate::interface::{Effect, Ending, Fetch, FetchId, Input, ReadFailure, Reason, Statistics, Usage};
 use crate::live::Workers;
 use crate::loads::Asker;
 use crate::member::Member;
@@ -292,6 +292,14 @@ impl Engine {
     /// Up to `limit` of the groups that a subscription reads now, or `None` if its views are not hydrated.
     pub fn groups_of(&self, id: SubscriptionId, limit: usize) -> Option<Vec<Group>> {
         self.reader(id)?.at(self.shared().frontier(), &mut Memo::default()).first_groups(limit).ok()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let views = &self.shared().views;
+        Usage {
+            subscriptions: self.workers.subscription_count(),
+            view_bytes: views.bytes() + views.private.bytes(),
+        }
     }
 
     pub fn statistics(&self) -> Statistics {

@@ -294,6 +294,22 @@ impl Statistics {
     }
 }
 
+/// How much of the [limits](crate::Limits) an engine takes. Several engines can share one set of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Usage {
+    pub subscriptions: usize,
+    pub view_bytes: usize,
+}
+
+impl std::iter::Sum for Usage {
+    fn sum<I: Iterator<Item = Usage>>(all: I) -> Usage {
+        all.fold(Usage::default(), |sum, one| Usage {
+            subscriptions: sum.subscriptions + one.subscriptions,
+            view_bytes: sum.view_bytes + one.view_bytes,
+        })
+    }
+}
+
 macro_rules! counters {
     ($($(#[$about:meta])* pub $name:ident: u64,)*) => {
         /// How often things have happened since the engine started.

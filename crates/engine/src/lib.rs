@@ -112,7 +112,7 @@ pub use event::{Candidate, Event, Operation, Relation};
 pub use ids::{Map, PlanId, ReadId, RequestId, Set, SubscriptionId};
 pub use interface::{
     Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, LATEST, ReadFailure, ReadRequest,
-    Reason, Statistics,
+    Reason, Statistics, Usage,
 };
 pub use progress::Progress;
 pub use subscriptions::{identity, plan_ending};

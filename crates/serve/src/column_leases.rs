@@ -2,7 +2,7 @@
 //!
 //! Ingest [omits](sv_model::Column::is_omitted) a wide column that nobody uses. This node's catalog cannot show that a
 //! column is safe to use, since its omission may be in the part of the log that has yet to arrive. So a query is
-//! admitted only on a lease: ingest has confirmed the use, and the node has reached the position of that answer.
+//! admitted only on a lease: ingest has confirmed the use, and the worker has reached the position of that answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,15 +32,23 @@ struct Lease {
     epoch: Epoch,
     /// Ingest forgets a table that leaves the catalog. If it joins again, it has another schema version.
     table_version: Position,
+    /// The position of the confirmation. Another worker may have yet to reach it.
+    since: Position,
     expires: Instant,
 }
 
 impl ColumnLeases {
-    pub fn cover(&self, epoch: Epoch, catalog: &Catalog, columns: &BTreeSet<ColumnId>) -> bool {
+    pub fn cover(
+        &self,
+        (epoch, catalog): (Epoch, &Catalog),
+        columns: &BTreeSet<ColumnId>,
+        frontier: Position,
+    ) -> bool {
         let (leases, now) = (self.leases.lock(), Instant::now());
         columns.iter().all(|id| {
             leases.get(id).is_some_and(|lease| {
                 (lease.epoch, Some(lease.table_version)) == (epoch, table_version(catalog, *id))
+                    && lease.since <= frontier
                     && now < lease.expires
             })
         })
@@ -64,12 +72,18 @@ impl ColumnLeases {
         Ok(self.requests.share((epoch.nonce, columns.clone()), request).await??)
     }
 
-    /// Records the leases. The node must have reached the position of their confirmation.
-    pub fn grant(&self, epoch: Epoch, catalog: &Catalog, columns: BTreeSet<ColumnId>, expires: Instant) {
+    /// Records the leases, with the position of their confirmation.
+    pub fn grant(
+        &self,
+        (epoch, catalog): (Epoch, &Catalog),
+        columns: BTreeSet<ColumnId>,
+        since: Position,
+        expires: Instant,
+    ) {
         let (mut leases, now) = (self.leases.lock(), Instant::now());
         leases.retain(|_, lease| now < lease.expires);
         leases.extend(columns.into_iter().filter_map(|id| {
-            Some((id, Lease { epoch, table_version: table_version(catalog, id)?, expires }))
+            Some((id, Lease { epoch, table_version: table_version(catalog, id)?, since, expires }))
         }));
     }
 }

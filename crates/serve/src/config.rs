@@ -1,15 +1,13 @@
 //! The serve role's limits.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use sv_engine::{Limits, OneThread, Threads, Tuning};
+use sv_engine::{Limits, Tuning};
 use sv_limits::Account;
 use sv_ports::Store;
 use sv_rows::RowCache;
 
 use crate::collations::TextOrderPolicy;
-use crate::pool::Pool;
 use crate::scans::ScanPolicy;
 
 #[derive(Clone, Debug)]
@@ -56,10 +54,13 @@ pub struct Config {
     pub spares: bool,
     /// The engine's thresholds. Its limits are ignored, in favour of those above.
     pub tuning: Tuning,
-    /// Where the engine's workers run, and where its driver goes while it is busy. By default all of it stays
-    /// in one task, which a test with a paused clock needs. A real node has [`Config::with_workers`].
-    pub threads: Arc<dyn Threads>,
-    pub pool: Option<Arc<Pool>>,
+    /// The most workers that the node may have.
+    pub workers: usize,
+    /// Another worker is started once each has this many subscriptions, or is busy for half of its time.
+    pub worker_subscriptions: usize,
+    /// Whether each worker has a thread. By default all are tasks of the caller's runtime, which a test with a paused clock
+    /// needs. A real node has [`Config::with_workers`].
+    pub has_threads: bool,
 }
 
 impl Default for Config {
@@ -88,18 +89,17 @@ impl Default for Config {
             spares: true,
             silence: Duration::from_secs(6),
             tuning,
-            threads: Arc::new(OneThread),
-            pool: None,
+            workers: 1,
+            worker_subscriptions: 25_000,
+            has_threads: false,
         }
     }
 }
 
 impl Config {
-    /// Divides the subscriptions among so many workers, each of which has a thread whenever there is enough to do.
-    pub fn with_workers(mut self, workers: usize) -> Config {
-        self.tuning.workers = workers;
-        let pool = Arc::new(Pool::new(workers));
-        Config { threads: pool.clone(), pool: Some(pool), ..self }
+    /// Up to so many workers, each on a thread of its own.
+    pub fn with_workers(self, workers: usize) -> Config {
+        Config { workers, has_threads: true, ..self }
     }
 
     pub(crate) fn row_cache(&self, store: Arc<dyn Store>) -> RowCache {

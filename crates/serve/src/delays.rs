@@ -18,6 +18,8 @@ const SAMPLES_PER_PERIOD: u64 = 1000;
 pub(crate) struct Delays {
     commits: VecDeque<(Position, i64)>,
     reported: Option<Instant>,
+    /// The age of the oldest commit at its arrival, in the last whole period.
+    pub lag_seconds: f64,
     /// These two are since the last report.
     worst_lag: f64,
     hand_overs: u64,
@@ -39,15 +41,11 @@ impl Delays {
         self.commits.drain(..self.commits.len().saturating_sub(MAX_COMMITS));
     }
 
-    pub fn count(&mut self, hand_overs: u64) {
-        self.hand_overs += hand_overs;
-        self.uncounted += hand_overs;
-    }
-
-    /// A subscription's clients are being woken for changes, of which the oldest is at `position`. `uncounted` is the
-    /// number of that hand-over among those that the caller has yet to count.
-    pub fn sample(&self, uncounted: u64, position: Position) {
-        if (self.hand_overs + uncounted).is_multiple_of(self.stride + 1)
+    /// A subscription's clients are being woken for changes, of which the oldest is at `position`.
+    pub fn count(&mut self, position: Position) {
+        self.hand_overs += 1;
+        self.uncounted += 1;
+        if self.hand_overs.is_multiple_of(self.stride + 1)
             && let Some(seconds) = self.age_of(position)
         {
             metrics::histogram!("sharedview_delivery_seconds").record(seconds);
@@ -66,7 +64,7 @@ impl Delays {
             return;
         }
         self.reported = Some(now);
-        metrics::gauge!("sharedview_lag_seconds").set(std::mem::take(&mut self.worst_lag));
+        self.lag_seconds = std::mem::take(&mut self.worst_lag);
         self.stride = std::mem::take(&mut self.hand_overs) / SAMPLES_PER_PERIOD;
     }
 }

@@ -1,8 +1,7 @@
 //! The one task that feeds the engine: with the log, with the store's answers, with ticks, and with turns to work.
 //!
-//! It works in slices, so the lock is never held for long. While it has little to do it is a task like any other, and a
-//! change reaches its socket without waking a second thread. Once it is busy it moves to a thread of its own, where it
-//! waits behind no socket and holds up none.
+//! It works in slices, and between them the worker's other tasks run: the clients that it has woken, and their narrowed
+//! queries. So a change becomes a finished frame without waking a second thread.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,10 +9,9 @@ use std::time::Duration;
 
 use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
-use parking_lot::RwLockWriteGuard;
 use sv_engine::{Input, ReadFailure, TICK};
 use sv_ports::{LogEvent, with_backlog};
-use tokio::task::{JoinHandle, yield_now};
+use tokio::task::yield_now;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use crate::fetches::Fetches;
@@ -21,17 +19,13 @@ use crate::intake::Intake;
 use crate::lag::{Lag, LagMeter};
 use crate::node::Node;
 use crate::reads::{Finished, Reads};
-use crate::state::{SLICE_ROWS, State};
+use crate::shared_log::Heard;
+use crate::state::State;
 use crate::upkeep::Upkeep;
 
 const BACKLOG_SLICE: Duration = Duration::from_millis(20);
 /// Batches that are waiting are joined, up to one part in this many of the buffer, and routed once.
 const BACKLOG_SHARE: usize = 512;
-/// The driver takes a thread once it has worked for this much of a tick, and keeps it until it has not for so many ticks.
-const BUSY_TIME: Duration = Duration::from_millis(10);
-const TICKS_ON_OWN_THREAD: usize = 50;
-/// On its own thread it gets ahead of the sockets by no more than twice this many rows, or the tails would overflow.
-const UNWRITTEN_ROWS: usize = 8 * SLICE_ROWS;
 /// A step enters at most this many subscriptions, which take about ten microseconds each.
 const ERRANDS_PER_STEP: usize = 2048;
 /// With so many clients waiting to catch up, as after another node's death, the driver trades a little delay for
@@ -41,7 +35,7 @@ const STRETCH_IN_WAVE: u32 = 4;
 
 struct Driver {
     node: Arc<Node>,
-    log: Peekable<BoxStream<'static, LogEvent>>,
+    log: Peekable<BoxStream<'static, Heard>>,
     reads: Reads,
     fetches: Fetches,
     upkeep: Upkeep,
@@ -54,26 +48,12 @@ struct Driver {
     /// These two are since the last tick.
     worked_for: Duration,
     has_heard: bool,
-    /// For how many more ticks it counts as busy.
-    busy_ticks: usize,
-    /// A task that is queued behind the clients that were woken before it, and the rows that others have been woken for since.
-    behind_clients: (Option<JoinHandle<()>>, usize),
 }
 
-pub(crate) async fn run(node: Arc<Node>) -> Infallible {
-    let (pool, mut driver) = (node.config.pool.clone(), Driver::new(node));
+pub(crate) async fn run(node: Arc<Node>, log: BoxStream<'static, Heard>) -> Infallible {
+    let mut driver = Driver::new(node, log);
     loop {
-        if let Some(pool) = pool.as_ref().filter(|_| driver.busy_ticks > 0) {
-            let while_busy = async move {
-                while driver.busy_ticks > 0 {
-                    driver.step().await;
-                    driver.wait_for_clients().await;
-                    yield_now().await;
-                }
-                driver
-            };
-            driver = pool.host(while_busy.boxed()).await;
-        } else if driver.step().await {
+        if driver.step().await {
             // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
             yield_now().await;
         }
@@ -81,11 +61,11 @@ pub(crate) async fn run(node: Arc<Node>) -> Infallible {
 }
 
 impl Driver {
-    fn new(node: Arc<Node>) -> Driver {
+    fn new(node: Arc<Node>, log: BoxStream<'static, Heard>) -> Driver {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Driver {
-            log: node.rows.clone().hearing(node.log.follow(None)).peekable(),
+            log: log.peekable(),
             reads: Reads::new(node.gateway.clone()),
             fetches: Fetches::new(node.store.clone(), node.config.scans.clone()),
             upkeep: Upkeep::new(node.clone()),
@@ -98,8 +78,6 @@ impl Driver {
             is_in_wave: false,
             worked_for: Duration::ZERO,
             has_heard: false,
-            busy_ticks: 0,
-            behind_clients: (None, 0),
         }
     }
 
@@ -126,29 +104,23 @@ impl Driver {
             take_answer(&self.node, finished);
         }
         self.work();
-        if self.worked_for > BUSY_TIME {
-            self.busy_ticks = TICKS_ON_OWN_THREAD;
-        }
         self.has_work || is_behind
     }
 
     /// A node that is behind takes as much of its backlog as it has room for in one go, so that each client is written to
     /// once for all of it. The busier the node is, the less each change costs. Returns whether there may be more.
-    fn take_log(&mut self, first: LogEvent) -> bool {
+    fn take_log(&mut self, first: Heard) -> bool {
         let (began, mut next) = (Instant::now(), Some(first));
         let is_behind = loop {
-            let Some(event) = next else { break false };
-            match event {
-                LogEvent::Start(checkpoint) => {
-                    (self.meter, self.lag, self.intake) = Default::default();
-                    self.node.state.write().start(checkpoint);
-                }
+            let Some(mut heard) = next else { break false };
+            match heard.event {
+                LogEvent::Start(_) => (self.meter, self.lag, self.intake) = Default::default(),
                 LogEvent::Batch(batch) => {
-                    let batch =
-                        with_backlog(batch, &mut self.log, self.node.config.buffer_bytes / BACKLOG_SHARE);
-                    self.node.state.write().follow(batch);
+                    let limit_bytes = self.node.config.buffer_bytes / BACKLOG_SHARE;
+                    heard.event = LogEvent::Batch(with_backlog(batch, &mut self.log, limit_bytes));
                 }
             }
+            self.node.state.write().take(heard);
             self.intake.review(self.node.state.read().backlog(), &self.lag);
             if self.intake.is_held() || began.elapsed() > BACKLOG_SLICE {
                 break true;
@@ -171,7 +143,7 @@ impl Driver {
         self.fetches.next().now_or_never().into_iter().for_each(|fetched| state.step(fetched));
         self.node.errands.take_some(ERRANDS_PER_STEP).into_iter().for_each(|errand| errand(&mut state));
         state.take_requests();
-        state.work_for_a_slice(self.has_work, self.stretch());
+        state.work_for_a_slice(self.stretch());
         state.publish();
         for order in std::mem::take(&mut state.orders) {
             self.reads.carry_out(order, &state.engine, |id| state.shared(id).map(Arc::downgrade));
@@ -182,9 +154,8 @@ impl Driver {
         if let Some(before) = before {
             self.intake.note_slice([before, state.backlog()], &self.lag);
         }
-        self.behind_clients.1 += state.woken;
+        *self.node.usage.lock() = state.engine.usage();
         (self.has_work, self.worked_for) = (state.engine.has_work(), self.worked_for + began.elapsed());
-        RwLockWriteGuard::unlock_fair(state);
         if !self.has_work {
             self.intake.note_idle();
         }
@@ -192,15 +163,6 @@ impl Driver {
 
     fn stretch(&self) -> u32 {
         if self.is_in_wave { STRETCH_IN_WAVE } else { 1 }
-    }
-
-    async fn wait_for_clients(&mut self) {
-        if self.behind_clients.1 >= UNWRITTEN_ROWS
-            && let (Some(earlier), _) =
-                std::mem::replace(&mut self.behind_clients, (Some(tokio::spawn(async {})), 0))
-        {
-            _ = earlier.await;
-        }
     }
 
     fn tick(&mut self) {
@@ -214,7 +176,7 @@ impl Driver {
         if self.intake.is_held() {
             node.hearing.excuse();
         }
-        (self.worked_for, self.busy_ticks) = (Duration::ZERO, self.busy_ticks.saturating_sub(1));
+        self.worked_for = Duration::ZERO;
     }
 
     fn measure_lag(&mut self, state: &mut State) {

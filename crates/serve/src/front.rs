@@ -2,33 +2,32 @@
 //!
 //! It sees no rows and no engine. A serve node's driver keeps it up to date, and so do an edge's links.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use sv_limits::Scheduler;
 use sv_model::{Batch, Catalog, Epoch, Mark, Position};
-use sv_ports::{Ingest, IngestError, SharedReading, Store, watch};
+use sv_ports::watch;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::commits::Commits;
-use crate::config::Config;
+use crate::common::Common;
 use crate::forms::Forms;
-use crate::hearing::Hearing;
-use crate::held_pages::HeldPages;
+use crate::hearing::{self, Hearing};
 use crate::kept_shape::Dictionaries;
 use crate::lane::{Frontier, Lane};
-use crate::named_shapes::{NamedShapes, ShapesJudge};
+use crate::named_shapes::NamedShapes;
 use crate::outbox::{Outbox, Outboxes};
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
 use crate::registry::Registry;
 use crate::wire::Place;
-use crate::witnesses::Witnesses;
+use crate::witnesses::{KnownCommits, Witnesses};
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
@@ -41,20 +40,9 @@ pub const PROMISED_DELAY: Duration = Duration::from_secs(2);
 const LAST_POSITION: Position = Position(i64::MAX as u64);
 /// How many responses may be encoding a long run of rows at once.
 const CONCURRENT_ENCODERS: usize = 16;
-/// Nobody is waiting for these, and each may have the source fill new groups.
-const CONCURRENT_PATH_CHANGES: usize = 4;
-
-/// [`sv_ports::Log::current_epoch`], which an edge asks a serve node for.
-pub(crate) type CurrentEpoch =
-    Box<dyn Fn() -> BoxFuture<'static, Result<Option<Epoch>, Refusal>> + Send + Sync>;
 
 pub(crate) struct Front {
-    pub config: Config,
-    pub current_epoch: CurrentEpoch,
-    pub store: Arc<dyn Store>,
-    pub ingest: Arc<dyn Ingest>,
-    pub source_head: SharedReading<Result<Position, IngestError>>,
-    pub head_of_primary: SharedReading<Result<(Position, Option<sv_model::SourceHistory>), IngestError>>,
+    pub common: Arc<Common>,
     pub registry: RwLock<Registry>,
     /// How much of the log the node has applied, for those who wait on it. It changes only under the lock of `commits`.
     pub progress: watch::Sender<Option<(Epoch, Mark)>>,
@@ -64,69 +52,66 @@ pub(crate) struct Front {
     at_ticks: [Frontier; 2],
     /// How far every client should be by now. It is beyond the log while the node itself is late.
     due: Frontier,
-    /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
-    pub awaited: Frontier,
-    /// Whether the process fails its health check.
-    pub is_failing: AtomicBool,
     /// How many reads have failed through a fault, here or on an edge's nodes.
     pub failed_reads: AtomicU64,
     /// Whether a query has been asked for since this was last cleared.
     pub has_arrival: AtomicBool,
+    pub is_edge: AtomicBool,
     pub commits: Mutex<Commits>,
     pub outboxes: Outboxes,
     pub hearing: Hearing,
-    pub held_pages: HeldPages,
     pub recent: RecentFrontiers,
     pub witnesses: Witnesses,
-    /// The turns of clients that stay connected, and are being moved to better access paths.
-    pub path_changes: Semaphore,
     pub dictionaries: Dictionaries,
     pub named_shapes: NamedShapes,
     pub forms: Forms,
     /// Shares the time that narrowed queries take outside the engine.
     pub scheduler: Arc<Scheduler>,
-    pub shapes_judge: std::sync::OnceLock<Arc<dyn ShapesJudge>>,
     encoders: Arc<Semaphore>,
     lanes: AtomicU64,
 }
 
+impl std::ops::Deref for Front {
+    type Target = Common;
+
+    fn deref(&self) -> &Common {
+        &self.common
+    }
+}
+
 impl Front {
-    pub fn new(
-        config: Config,
-        current_epoch: CurrentEpoch,
-        store: Arc<dyn Store>,
-        ingest: Arc<dyn Ingest>,
-    ) -> Front {
+    pub fn new(common: Arc<Common>) -> Front {
+        let config = &common.config;
         Front {
             commits: Mutex::new(Commits::new(config.lease.max(PROMISED_DELAY))),
-            held_pages: HeldPages::new(config.buffer_bytes),
             recent: RecentFrontiers::new(config.resume_grace),
             hearing: Hearing::new(config.silence),
-            witnesses: Witnesses::new(store.clone(), config.recent_commits),
+            witnesses: Witnesses::new(common.store.clone()),
             scheduler: Scheduler::new(2 * config.tuning.turn.get(), 4 * config.tuning.turn.get()),
             forms: Forms::default(),
-            config,
-            current_epoch,
+            common,
             outboxes: Outboxes::default(),
-            store,
-            ingest,
-            head_of_primary: SharedReading::new(sv_ports::PRIMARY_CHECK_INTERVAL),
-            source_head: SharedReading::new(Duration::ZERO),
             registry: RwLock::default(),
             progress: watch::Sender::new(None),
             frontier: Frontier::default(),
             at_ticks: Default::default(),
             due: Frontier::default(),
-            awaited: Frontier::default(),
-            is_failing: AtomicBool::new(false),
             failed_reads: AtomicU64::new(0),
             has_arrival: AtomicBool::new(false),
+            is_edge: AtomicBool::new(false),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
-            shapes_judge: Default::default(),
-            path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
             lanes: AtomicU64::new(0),
+        }
+    }
+
+    /// Judges the log's silences, and catches up with the source after each.
+    pub async fn keep_hearing(self: Arc<Self>) -> Infallible {
+        tokio::select! {
+            biased;
+            never = hearing::watch(&self.hearing, &*self.store, || self.wake_all_clients()) => never,
+            never = self.hearing.after_each_return(|| self.catch_up_with_source()) => never,
         }
     }
 
@@ -140,10 +125,10 @@ impl Front {
 
     /// The node starts afresh from the log. Its subscriptions must have ended, so that none is given a witness of what
     /// follows, and the catalog must have been published.
-    pub fn start(&self, epoch: Epoch, position: Position) {
+    pub fn start(&self, epoch: Epoch, position: Position, commits: KnownCommits) {
         self.recent.forget();
         self.due.set(Position::default());
-        self.witnesses.start(position);
+        self.witnesses.start(commits);
         self.move_to(epoch, Mark::whole(position), |commits| {
             commits.forget();
             self.outboxes.break_all();
@@ -151,9 +136,8 @@ impl Front {
         self.hearing.note(false);
     }
 
-    /// Call it once the batch's catalog has been published, and before any tail or lane gets as far as the batch.
+    /// Call it once the batch's catalog has been published and its commits noted, and before any tail or lane gets as far as the batch.
     pub fn advance(&self, batch: &Batch) {
-        self.witnesses.note(batch);
         self.move_to(batch.epoch, batch.to, |commits| {
             commits.note(batch);
             self.outboxes.note(batch);
@@ -163,7 +147,7 @@ impl Front {
 
     /// Goes on from later in the same history. The store has the times of the commits in between.
     pub fn skip_to(&self, epoch: Epoch, mark: Mark) {
-        self.witnesses.skip_to(mark.frontier());
+        self.witnesses.known().skip_to(mark.frontier());
         self.move_to(epoch, mark, Commits::forget);
     }
 

@@ -53,6 +53,12 @@ impl Hearing {
         self.alone.store(false, Ordering::Relaxed);
     }
 
+    /// A new worker has started at the end of the log as this process has it, which the other worker is not ahead of.
+    pub fn join(&self, other: &Hearing) {
+        *self.last.lock() = *other.last.lock();
+        self.hears.store(other.hears().is_ok(), Ordering::Relaxed);
+    }
+
     /// The node is not asking the log for more just now, so its silence means nothing.
     pub fn excuse(&self) {
         let mut last = self.last.lock();

@@ -123,6 +123,23 @@ impl Lag {
         self.of_node().saturating_sub(first).div_duration_f64(all - first).min(1.0)
     }
 
+    /// The lag of two workers together. Each has sampled its own subscriptions, and they have about as many.
+    pub(crate) fn with(self, other: Lag) -> Lag {
+        let mut sample = [&*self.sample, &*other.sample].concat();
+        sample.sort_unstable_by(|a, b| b.cmp(a));
+        let stall = self.stall.into_iter().chain(other.stall).reduce(|first, second| Stall {
+            subscriptions: first.subscriptions + second.subscriptions,
+            ..first
+        });
+        Lag {
+            log: self.log.max(other.log),
+            sample: sample.into(),
+            behind_frontier: self.behind_frontier + other.behind_frontier,
+            busy_for: self.busy_for.max(other.busy_for),
+            stall,
+        }
+    }
+
     /// The same, some time after a tick was due. The driver has been stuck in one step for that long.
     pub(crate) fn overdue_by(&self, time: Duration) -> Lag {
         Lag { log: self.log + time, busy_for: self.busy_for + time, ..self.clone() }

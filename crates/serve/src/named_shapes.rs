@@ -20,13 +20,17 @@ const PERIOD: Duration = Duration::from_secs(1);
 /// A shape's first delivery in each period is timed, and then one in this many.
 const DELIVERIES_PER_SAMPLE: u64 = 64;
 
-/// Decides which named shapes a node serves. It is called under the lock that publishes the catalog, so it must not call
+/// Decides which named shapes a node serves. It is called under the locks that publish a catalog, so it must not call
 /// the node.
 pub trait ShapesJudge: Send + Sync {
     /// Takes each catalog whose named shapes or policies differ from the last one's, before any event under it is delivered.
     fn take_catalog(&self, catalog: &Arc<Catalog>);
 
     fn serves(&self, shape: &ShapeName) -> bool;
+}
+
+pub(crate) fn has_other_shapes(former: &Catalog, catalog: &Catalog) -> bool {
+    catalog.named_shapes != former.named_shapes || catalog.policies != former.policies
 }
 
 /// What all the subscriptions of one named shape have done since the last report.
@@ -38,10 +42,9 @@ pub(crate) struct Named {
 }
 
 impl Named {
-    pub fn count_deliveries(&self, count: u64, changes: u64, lag_seconds: impl FnOnce() -> Option<f64>) {
-        let before = self.deliveries.fetch_add(count, Relaxed);
+    pub fn count_delivery(&self, changes: u64, lag_seconds: impl FnOnce() -> Option<f64>) {
         self.changes.fetch_add(changes, Relaxed);
-        if before.next_multiple_of(DELIVERIES_PER_SAMPLE) < before + count {
+        if self.deliveries.fetch_add(1, Relaxed).is_multiple_of(DELIVERIES_PER_SAMPLE) {
             self.lag_microseconds.fetch_max((lag_seconds().unwrap_or_default() * 1e6) as u64, Relaxed);
         }
     }
@@ -81,6 +84,8 @@ impl NamedShapes {
 pub(crate) struct PlanTimes {
     times: Map<Digest, Duration>,
     reported: Option<Instant>,
+    /// By shape, the greatest delay of a delivery in the last whole period.
+    pub lag_seconds: BTreeMap<String, f64>,
 }
 
 impl PlanTimes {
@@ -95,7 +100,8 @@ impl PlanTimes {
         }
         self.reported = Some(now);
         let (all, times) = (shapes.0.lock(), std::mem::take(&mut self.times));
-        let (mut sharers, mut lags) = (BTreeMap::<_, u32>::new(), BTreeMap::<_, u64>::new());
+        let mut sharers = BTreeMap::<_, u32>::new();
+        self.lag_seconds.clear();
         all.values().flat_map(|it| it.plans.keys()).for_each(|plan| *sharers.entry(plan).or_default() += 1);
         for Entry { named, plans } in all.values() {
             let work: Duration =
@@ -107,9 +113,8 @@ impl PlanTimes {
                 .increment(named.changes.swap(0, Relaxed));
             named.deliveries.store(0, Relaxed);
             // An earlier definition of the shape can still have subscriptions.
-            let lag = lags.entry(&named.name.name).or_default();
-            *lag = named.lag_microseconds.swap(0, Relaxed).max(*lag);
-            metrics::gauge!("sharedview_shape_lag_seconds", &label).set(*lag as f64 / 1e6);
+            let lag = self.lag_seconds.entry(named.name.name.clone()).or_default();
+            *lag = lag.max(named.lag_microseconds.swap(0, Relaxed) as f64 / 1e6);
         }
     }
 }

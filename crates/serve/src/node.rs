@@ -1,18 +1,17 @@
-//! The engine's side of a serve node, which an edge does not have.
+//! The engine's side of a worker, which an edge does not have.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::{Mutex, RwLock};
-use sv_engine::TICK;
+use sv_engine::{TICK, Usage};
 use sv_model::{Catalog, ColumnId, Epoch};
-use sv_ports::Log;
-use sv_rows::RowCache;
+use sv_ports::{Log, Store};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::column_leases::{ColumnLeases, LEASES_PER_RETENTION};
+use crate::column_leases::LEASES_PER_RETENTION;
 use crate::front::Front;
 use crate::lag::Lag;
 use crate::reads::Gateway;
@@ -25,6 +24,7 @@ use crate::state::State;
 type Errand = Box<dyn FnOnce(&mut State) + Send>;
 
 pub(crate) struct Node {
+    pub number: usize,
     pub front: Arc<Front>,
     pub log: Arc<dyn Log>,
     /// A busy driver holds it nearly all the time, so others go through [`Node::with_state`].
@@ -36,11 +36,10 @@ pub(crate) struct Node {
     pub has_ended_scans: AtomicBool,
     /// The last measurement, and when it was made. It has a lock of its own, since it is needed while the engine's is held.
     pub lag: Mutex<(Instant, Lag)>,
-    pub column_leases: ColumnLeases,
-    /// The driver gives it the log.
-    pub rows: RowCache,
-    /// Every read of rows goes through it, and then through that cache.
+    /// Every read of rows goes through it, and then through the row cache.
     pub gateway: Arc<Gateway>,
+    /// As of the end of the last slice.
+    pub usage: Mutex<Usage>,
 }
 
 impl std::ops::Deref for Node {
@@ -52,20 +51,19 @@ impl std::ops::Deref for Node {
 }
 
 impl Node {
-    pub fn new(front: Arc<Front>, log: Arc<dyn Log>) -> Node {
+    pub fn new(number: usize, front: Arc<Front>, log: Arc<dyn Log>, rows: Arc<dyn Store>) -> Node {
         let requests = Arc::<Requests>::default();
-        let rows = front.config.row_cache(front.store.clone());
         Node {
-            gateway: Gateway::new(Arc::new(rows.clone()), front.config.lease),
-            rows,
+            gateway: Gateway::new(rows, front.config.lease, front.large_rows.clone()),
             state: RwLock::new(State::new(front.clone(), requests.clone())),
+            number,
             front,
             log,
             requests,
             errands: Inbox::default(),
             has_ended_scans: AtomicBool::new(false),
             lag: Mutex::new((Instant::now(), Lag::default())),
-            column_leases: ColumnLeases::default(),
+            usage: Mutex::default(),
         }
     }
 
@@ -78,6 +76,10 @@ impl Node {
         let (reply, outcome) = oneshot::channel();
         self.errands.push(Box::new(|state| drop(reply.send(act(state)))));
         outcome.await.unwrap_or(Err(Refusal::unavailable("this node is shutting down")))
+    }
+
+    pub fn usage(&self) -> Usage {
+        *self.usage.lock()
     }
 
     pub fn lag(&self) -> Lag {
@@ -95,7 +97,7 @@ impl Node {
         let (asked, position) = self.column_leases.confirm(self.ingest.clone(), epoch, &columns).await?;
         self.pass(epoch, position).await?;
         let expires = asked + self.config.retention / LEASES_PER_RETENTION;
-        self.column_leases.grant(epoch, catalog, columns, expires);
+        self.column_leases.grant((epoch, catalog), columns, position, expires);
         Ok(())
     }
 }

@@ -13,11 +13,9 @@ use sv_query::{
     CollationChoice, Collations, Digest, HOW_TO_PAGE, KeyChoice, Params, Plan, Query, QueryError, Recipe,
     Shape,
 };
-use tokio::sync::Semaphore;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use crate::collations::CollationCache;
 use crate::front::PATIENCE;
 use crate::node::Node;
 use crate::refusal::Refusal;
@@ -27,10 +25,6 @@ pub(crate) use crate::templates::Planned;
 use crate::templates::Templates;
 
 const SHORT_FILTER_BYTES: usize = 1024;
-const CONCURRENT_LONG_FILTERS: usize = 2;
-/// With more shapes than this on their way to the engine, even short ones are planned on other threads. The runtime takes
-/// its tasks in order, so the log and the store's answers would wait behind a whole wave of them.
-const WAVE: usize = 32;
 /// Planning starts again when it has changed the catalog, or when a migration has.
 const ATTEMPTS: usize = 8;
 /// Bounds the planning that a forged handle can cause.
@@ -68,7 +62,6 @@ struct Parsed {
     query: Query,
     /// The size of the filter and its parameters.
     filter_bytes: usize,
-    _under_way: Arc<()>,
 }
 
 struct Found {
@@ -81,22 +74,11 @@ struct Found {
 pub(crate) struct Planner {
     templates: Mutex<Templates>,
     node: Arc<Node>,
-    /// Each shape that is being planned has a clone.
-    under_way: Arc<()>,
-    long_filters: Arc<Semaphore>,
-    collations: Arc<CollationCache>,
 }
 
 impl Planner {
     pub fn new(node: Arc<Node>) -> Planner {
-        let collations = CollationCache::new(node.ingest.clone(), node.config.text_order);
-        Planner {
-            templates: Mutex::new(Templates::new(node.config.account.clone())),
-            node,
-            under_way: Arc::default(),
-            long_filters: Arc::new(Semaphore::new(CONCURRENT_LONG_FILTERS)),
-            collations,
-        }
+        Planner { templates: Mutex::new(Templates::new(node.config.account.clone())), node }
     }
 
     /// Subscribes on the best access paths whose hash is not among the `unreadable`.
@@ -233,7 +215,7 @@ impl Planner {
         columns: BTreeSet<ColumnId>,
     ) -> Result<bool, Refusal> {
         let is_omitted = columns.iter().any(|id| catalog.column(*id).is_some_and(|column| column.is_omitted));
-        if is_omitted || !self.node.column_leases.cover(epoch, catalog, &columns) {
+        if is_omitted || !self.node.column_leases.cover((epoch, catalog), &columns, self.node.frontier()) {
             self.node.lease_columns(epoch, catalog, columns).await?;
         }
         Ok(!is_omitted && Arc::ptr_eq(&self.node.catalog(), catalog))
@@ -255,9 +237,9 @@ impl Planner {
 
     async fn parse(&self, shape: &Shape) -> Result<Parsed, Refusal> {
         let filter_bytes = shape.filter_bytes() + shape.window.as_ref().map_or(0, |it| it.order_by.len());
-        let (shape, _under_way) = (shape.clone(), self.under_way.clone());
+        let shape = shape.clone();
         let query = self.compute(filter_bytes, move || Query::parse(&shape)).await??;
-        Ok(Parsed { query, filter_bytes, _under_way })
+        Ok(Parsed { query, filter_bytes })
     }
 
     /// Plans the query, or else brings the catalog closer to what it needs and returns `None`.
@@ -389,7 +371,7 @@ impl Planner {
         history: SourceHistory,
         bind: impl Fn(&Collations) -> Result<T, QueryError> + Clone + Send + 'static,
     ) -> Result<T, Refusal> {
-        let mut known = self.collations.known(history);
+        let mut known = self.node.collations.known(history);
         for _ in 0..=MAX_NEW_COLLATIONS {
             let (bind, collations) = (bind.clone(), Collations::new(known.clone()));
             let (bound, collations) =
@@ -398,7 +380,7 @@ impl Planner {
             let Some(CollationChoice::Source(id)) = collations.into_missing() else {
                 return bound.map_err(if is_unproven { Refusal::UnprovenOrder } else { Refusal::Invalid });
             };
-            let found = self.collations.look_up(history, id.clone()).await?;
+            let found = self.node.collations.look_up(history, id.clone()).await?;
             Arc::make_mut(&mut known).insert(CollationChoice::Source(id), found);
         }
         Err(Refusal::unavailable("the query's collations are still being looked up"))
@@ -411,14 +393,11 @@ impl Planner {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         if filter_bytes <= SHORT_FILTER_BYTES {
-            return Ok(match &self.node.config.pool {
-                Some(pool) if Arc::strong_count(&self.under_way) > WAVE => pool.plan(work).await,
-                _ => work(),
-            });
+            return Ok(work());
         }
         // A channel does not poll this future while its client is not reading. So a task waits for the turn, and is
         // aborted with this future. The work cannot be aborted, so it keeps the turn until it is done.
-        let (turns, mut task) = (self.long_filters.clone(), JoinSet::new());
+        let (turns, mut task) = (self.node.long_filters.clone(), JoinSet::new());
         task.spawn(async move {
             let turn = timeout(PATIENCE, turns.acquire_owned()).await;
             let turn = turn.map_err(|_| Refusal::unavailable("too many long filters are being planned"))?;

@@ -19,8 +19,6 @@ const QUEUE_TIME: Duration = Duration::from_secs(10);
 const ASK_AFTER: Duration = Duration::from_secs(2);
 /// A row is large if it has more than this, and more than its page was to have.
 const LARGE_ROW_BYTES: usize = 4 << 20;
-/// The memory for the large rows that have been read for first syncs, and that the engine has not finished with.
-const LARGE_ROWS_BYTES: usize = 256 << 20;
 
 /// What the engine has asked for.
 pub(crate) enum Order {
@@ -44,7 +42,7 @@ pub(crate) struct Gateway {
     /// The second are for resumed windows' first rows. Those come one for each window, and any other read may be for a thousand
     /// subscriptions, which must not wait behind them all.
     turns: [Turns; 2],
-    large_rows: Room,
+    large_rows: Arc<Room>,
     is_out_of_reach: SharedReading<bool>,
 }
 
@@ -151,7 +149,7 @@ fn carrying(mut page: Page, limit_bytes: usize, room: Reserved) -> Page {
 }
 
 impl Gateway {
-    pub fn new(store: Arc<dyn Store>, lease: Duration) -> Arc<Gateway> {
+    pub fn new(store: Arc<dyn Store>, lease: Duration, large_rows: Arc<Room>) -> Arc<Gateway> {
         let count = |priority| match priority {
             Priority::Move => 256,
             Priority::Resume | Priority::FirstSync => 128,
@@ -159,7 +157,6 @@ impl Gateway {
         };
         let turns = [Turns::new(count), Turns::new(count)];
         let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
-        let large_rows = Room::new(LARGE_ROWS_BYTES);
         Arc::new(Gateway { store, lease, turns, large_rows, is_out_of_reach })
     }
 
@@ -237,6 +234,7 @@ mod tests {
     use sv_model::{Item, Position};
 
     use super::*;
+    use crate::common::LARGE_ROWS_BYTES;
 
     struct HugeRow;
 
@@ -251,7 +249,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_first_sync_gets_no_huge_row_while_those_of_others_fill_the_room() {
-        let gateway = Gateway::new(Arc::new(HugeRow), QUEUE_TIME);
+        let gateway = Gateway::new(Arc::new(HugeRow), QUEUE_TIME, Arc::new(Room::new(LARGE_ROWS_BYTES)));
         let charged = Cell::new(0);
         let read = |priority| {
             let read = Read {

@@ -43,6 +43,8 @@ pub(crate) struct ScanCosts(BTreeMap<TableName, Cost>);
 #[derive(Default)]
 struct Cost {
     subscriptions: usize,
+    /// How many of them the gauge has, which all workers add to.
+    reported: usize,
     unreported_work: Duration,
 }
 
@@ -72,12 +74,12 @@ impl ScanCosts {
     }
 
     pub fn report(&mut self) {
-        self.0.retain(|table, Cost { subscriptions, unreported_work }| {
+        self.0.retain(|table, Cost { subscriptions, reported, unreported_work }| {
             // The status page reads only labels of these characters.
             let is_plain = |letter: char| letter.is_ascii_alphanumeric() || letter == '.';
             let label = format!("{}.{}", table.schema, table.name).replace(|letter| !is_plain(letter), "_");
             metrics::gauge!("sharedview_scan_subscriptions", "table" => label.clone())
-                .set(*subscriptions as f64);
+                .increment(*subscriptions as f64 - std::mem::replace(reported, *subscriptions) as f64);
             metrics::counter!("sharedview_scan_work_microseconds_total", "table" => label)
                 .increment(std::mem::take(unreported_work).as_micros() as u64);
             *subscriptions > 0

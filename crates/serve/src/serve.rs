@@ -4,12 +4,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::FutureExt;
-use sv_engine::TICK;
+use sv_engine::{TICK, Usage};
 use sv_model::{Catalog, Epoch, Incarnation, Position};
 use sv_ports::{Ingest, Log, Relays, Store};
 use sv_query::Shape;
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
@@ -19,16 +18,15 @@ use crate::front::{Front, PATIENCE};
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
 use crate::named_shapes::{ShapesJudge, WITHDRAWN};
-use crate::narrowed::{Audiences, Host, give_turns};
+use crate::narrowed::Host;
 use crate::node::Node;
-use crate::planner::Planner;
 use crate::refusal::Refusal;
 use crate::registry::name_of;
 use crate::shared::Shared;
 use crate::source_snapshots::SourceSnapshots;
 use crate::subscription::Subscription;
 use crate::wire::Paths;
-use crate::{driver, hearing};
+use crate::workers::{Seat, Worker, Workers};
 
 #[derive(Clone, Debug)]
 pub struct Status {
@@ -38,19 +36,20 @@ pub struct Status {
     pub view_bytes: usize,
 }
 
+/// One worker of a serve node, or an edge. Workers are at different positions, so all of one client's calls must go to the
+/// same `Serve`. [`Serve::place`] finds it. The methods that say so describe the whole node, whichever worker is asked.
 #[derive(Clone)]
 pub struct Serve {
     front: Arc<Front>,
     source: Source,
     snapshots: Arc<SourceSnapshots>,
-    _tasks: Arc<JoinSet<Infallible>>,
 }
 
 /// What fills the tails.
 #[derive(Clone)]
 enum Source {
-    Engine(Arc<Host>),
-    Edge(Arc<Edge>),
+    Engine(Arc<Workers>, Seat),
+    Edge(Arc<Edge>, #[expect(dead_code, reason = "they end when it is dropped")] Arc<JoinSet<Infallible>>),
 }
 
 impl Front {
@@ -73,19 +72,41 @@ impl Front {
 }
 
 impl Serve {
-    /// Spawns the tasks that follow the log. They end when the last clone is dropped.
+    /// Starts a node, and returns its first worker. The node stops when the last `Serve` of any worker is dropped.
     pub fn start(config: Config, log: Arc<dyn Log>, store: Arc<dyn Store>, ingest: Arc<dyn Ingest>) -> Serve {
-        let saved = log.clone();
-        let current_epoch = move || {
-            let saved = saved.clone();
-            async move { Ok(saved.current_epoch().await?) }.boxed()
-        };
-        let front = Arc::new(Front::new(config, Box::new(current_epoch), store, ingest));
-        let node = Arc::new(Node::new(front.clone(), log));
-        let host =
-            Host { planner: Planner::new(node.clone()), node: node.clone(), audiences: Audiences::default() };
-        let source = Source::Engine(Arc::new(host));
-        Serve::around(front, source, driver::run(node))
+        Serve::at(&Workers::start(config, log, store, ingest), Seat::new(0))
+    }
+
+    fn at(workers: &Arc<Workers>, seat: Seat) -> Serve {
+        let Worker { host, snapshots, .. } = &**workers.get(*seat);
+        Serve {
+            front: host.node.front.clone(),
+            snapshots: snapshots.clone(),
+            source: Source::Engine(workers.clone(), seat),
+        }
+    }
+
+    /// The worker for a user, or for whatever else the hash is of. It is the same one for as long as any clone of the answer
+    /// lives, and for longer than subscriptions linger after that.
+    pub fn place(&self, hash: u64) -> Serve {
+        match &self.source {
+            Source::Engine(workers, _) => Serve::at(workers, workers.place(hash)),
+            Source::Edge(..) => self.clone(),
+        }
+    }
+
+    /// Runs a task on this worker's thread, where its calls to the worker meet no contended lock. Any thread may call a
+    /// worker, but then each change wakes a second thread.
+    pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+        match &self.source {
+            Source::Engine(workers, seat) => workers.get(**seat).runtime.spawn(task),
+            Source::Edge(..) => tokio::spawn(task),
+        }
+    }
+
+    /// This worker's number, from zero.
+    pub fn worker(&self) -> usize {
+        if let Source::Engine(_, seat) = &self.source { **seat } else { 0 }
     }
 
     /// The same for the edge role, which takes its subscriptions from serve nodes.
@@ -96,44 +117,42 @@ impl Serve {
         ingest: Arc<dyn Ingest>,
     ) -> Serve {
         let edge = Edge::new(config, relays, store, ingest);
-        Serve::around(edge.front.clone(), Source::Edge(edge.clone()), edge.run())
-    }
-
-    fn around(
-        front: Arc<Front>,
-        source: Source,
-        run: impl Future<Output = Infallible> + Send + 'static,
-    ) -> Serve {
-        let (mut tasks, watched, returned) = (JoinSet::new(), front.clone(), front.clone());
-        tasks.spawn(run);
-        tasks.spawn(give_turns(front.scheduler.clone()));
-        tasks.spawn(async move {
-            hearing::watch(&watched.hearing, &*watched.store, || watched.wake_all_clients()).await
-        });
-        tasks.spawn(
-            async move { returned.hearing.after_each_return(|| returned.catch_up_with_source()).await },
-        );
-        let snapshots = Arc::<SourceSnapshots>::default();
+        let (mut tasks, front, snapshots) =
+            (JoinSet::new(), edge.front.clone(), Arc::<SourceSnapshots>::default());
+        front.is_edge.store(true, Relaxed);
+        tasks.spawn(edge.clone().run());
+        tasks.spawn(front.clone().keep_hearing());
         tasks.spawn(snapshots.clone().run(front.clone()));
-        Serve { front, source, snapshots, _tasks: Arc::new(tasks) }
+        Serve { front, source: Source::Edge(edge, Arc::new(tasks)), snapshots }
     }
 
     pub fn is_edge(&self) -> bool {
-        self.node().is_none()
+        matches!(self.source, Source::Edge(..))
     }
 
-    fn node(&self) -> Option<&Node> {
-        if let Source::Engine(host) = &self.source { Some(&host.node) } else { None }
+    /// Those of all the node's workers.
+    fn nodes(&self) -> impl Iterator<Item = &Node> {
+        let workers = if let Source::Engine(workers, _) = &self.source { Some(workers) } else { None };
+        workers.into_iter().flat_map(|workers| workers.iter()).map(|worker| &*worker.host.node)
     }
 
-    /// Fails with the reason while the node is starting, is cut off from the log, or is catching up after either.
+    fn fronts(&self) -> impl Iterator<Item = &Front> {
+        self.nodes().map(|node| &*node.front).chain(self.is_edge().then_some(&*self.front))
+    }
+
+    /// Fails with the reason while this worker is starting, is cut off from the log, or is catching up after either.
     pub fn health(&self) -> Result<(), Refusal> {
         self.front.health()
     }
 
-    /// How late the engine is. An edge has none.
+    /// Fails if the [health](Serve::health) of any of the node's workers does.
+    pub fn health_of_node(&self) -> Result<(), Refusal> {
+        self.fronts().try_for_each(Front::health)
+    }
+
+    /// How late the node is. An edge has no engine, and so no lag.
     pub fn lag(&self) -> Option<Lag> {
-        Some(self.node()?.lag())
+        self.nodes().map(Node::lag).reduce(Lag::with)
     }
 
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,
@@ -154,12 +173,12 @@ impl Serve {
 
     /// How an edge's serve nodes are doing. A serve node has none.
     pub fn supply(&self) -> Option<Supply> {
-        if let Source::Edge(edge) = &self.source { Some(edge.supply()) } else { None }
+        if let Source::Edge(edge, _) = &self.source { Some(edge.supply()) } else { None }
     }
 
-    /// Whether a client has asked for a query since the last call.
+    /// Whether a client has asked the node for a query since the last call.
     pub fn take_arrival(&self) -> bool {
-        self.front.has_arrival.swap(false, Relaxed)
+        self.fronts().filter(|front| front.has_arrival.swap(false, Relaxed)).count() > 0
     }
 
     /// Takes a position that the source has, for as long as the log reaches this node late, and then `None`. The node cannot
@@ -168,8 +187,10 @@ impl Serve {
         let was_late = self.front.awaited.get() != Position::default();
         self.front.awaited.set(position.unwrap_or_default());
         if was_late && position.is_none() {
-            let all = Vec::from_iter(self.front.registry.read().all().cloned());
-            all.iter().for_each(|shared| shared.wake_clients());
+            for front in self.fronts() {
+                let all = Vec::from_iter(front.registry.read().all().cloned());
+                all.iter().for_each(|shared| shared.wake_clients());
+            }
         }
     }
 
@@ -191,12 +212,10 @@ impl Serve {
         self.front.hearing.unless_let_go(async { Ok(timeout(PATIENCE, arrival).await.is_ok()) }).await
     }
 
-    /// Sends the clients away, and takes no more until the log is heard again. It is for a process that knows that
+    /// Sends all the node's clients away, and takes no more until the log is heard again. It is for a process that knows that
     /// another has taken its place.
     pub fn let_clients_go(&self) {
-        if self.front.hearing.give_up() {
-            self.front.wake_all_clients();
-        }
+        self.fronts().filter(|front| front.hearing.give_up()).for_each(Front::wake_all_clients);
     }
 
     pub(crate) fn front(&self) -> &Arc<Front> {
@@ -215,6 +234,9 @@ impl Serve {
 
     /// Call it once, before any named shape is served.
     pub fn judge_shapes_by(&self, judge: Arc<dyn ShapesJudge>) {
+        if let Source::Engine(workers, _) = &self.source {
+            return workers.log.judge_shapes_by(judge);
+        }
         let registry = self.front.registry.read();
         self.front.shapes_judge.get_or_init(|| judge).take_catalog(&registry.catalog);
     }
@@ -223,15 +245,15 @@ impl Serve {
         self.front.epoch()
     }
 
+    /// Of the whole node. Its position is that of the worker that is furthest behind.
     pub fn status(&self) -> Status {
-        let (subscriptions, view_bytes) = match &self.source {
-            Source::Engine(host) => {
-                let statistics = host.node.state.read().engine.statistics();
-                (statistics.subscriptions, statistics.view_bytes)
-            }
-            Source::Edge(edge) => (edge.subscriptions(), 0),
-        };
-        let (epoch, mark) = self.front.progress.get().unzip();
+        let Usage { mut subscriptions, view_bytes, .. } = self.nodes().map(Node::usage).sum();
+        if let Source::Edge(edge, _) = &self.source {
+            subscriptions = edge.subscriptions();
+        }
+        let places = self.fronts().map(|front| front.progress.get());
+        let (epoch, mark) =
+            places.min_by_key(|place| place.map(|(epoch, mark)| (epoch.number, mark))).flatten().unzip();
         Status {
             epoch,
             frontier: mark.map_or(Position::default(), |mark| mark.frontier()),
@@ -335,9 +357,9 @@ impl Serve {
 
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
-        if let (Source::Engine(host), Some(_)) = (&self.source, &shape.narrowing)
+        if let (Source::Engine(workers, seat), Some(_)) = (&self.source, &shape.narrowing)
             && self.front.config.derives_narrowed_queries
-            && let Some(derived) = Box::pin(self.narrow(host, shape)).await?
+            && let Some(derived) = Box::pin(self.narrow(&workers.get(**seat).host, shape)).await?
         {
             return Ok(derived);
         }
@@ -352,7 +374,7 @@ impl Serve {
         self.front.refuse_withdrawn(shape)?;
         let known = match &self.source {
             Source::Engine(..) => self.front.registry.read().find_on(name_of(shape), &paths),
-            Source::Edge(edge) => edge.known(name_of(shape), &paths),
+            Source::Edge(edge, _) => edge.known(name_of(shape), &paths),
         };
         let shared = match known {
             None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
@@ -364,21 +386,19 @@ impl Serve {
 
     async fn make(&self, shape: &Shape, paths: Paths) -> Result<Option<Arc<Shared>>, Refusal> {
         let name = name_of(shape);
-        match (&self.source, paths) {
-            (Source::Edge(edge), paths) => edge.subscribe(name, shape, paths).await,
-            (Source::Engine(host), Paths::Best) => {
-                let Host { node, planner, .. } = &**host;
+        let Host { node, planner, .. } = match &self.source {
+            Source::Edge(edge, _) => return edge.subscribe(name, shape, paths).await,
+            Source::Engine(workers, seat) => &*workers.get(**seat).host,
+        };
+        match paths {
+            Paths::Best => {
                 if node.has_ended_scans.load(Relaxed) {
                     node.with_state(move |state| state.check_room_for(name)).await?;
                 }
                 planner.subscribe(name, shape, &[]).await.map(Some)
             }
-            (Source::Engine(host), Paths::Except(paths)) => {
-                host.planner.subscribe(name, shape, &paths).await.map(Some)
-            }
-            (Source::Engine(host), Paths::Exactly(paths)) => {
-                host.planner.subscribe_on(paths, name, shape).await
-            }
+            Paths::Except(paths) => planner.subscribe(name, shape, &paths).await.map(Some),
+            Paths::Exactly(paths) => planner.subscribe_on(paths, name, shape).await,
         }
     }
 

@@ -91,7 +91,9 @@ async fn passed_snapshot(front: &Front, epoch: Epoch) -> Option<SourceSnapshot> 
     let incarnation = || front.catalog().lineage.current();
     loop {
         let asked_in = incarnation();
-        let snapshot = front.ingest.snapshot().await.ok()?;
+        let ingest = front.ingest.clone();
+        let ask = async move { timeout(PATIENCE, ingest.snapshot()).await.ok()?.ok() };
+        let snapshot = front.source_snapshot.get(ask).await?;
         front.pass(epoch, snapshot.position).await.ok()?;
         if incarnation() == asked_in {
             return Some(snapshot);

@@ -6,7 +6,6 @@ mod answers;
 mod charges;
 mod excess;
 mod frontiers;
-mod hand_overs;
 mod late_scans;
 mod slices;
 
@@ -16,16 +15,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Effect, Engine, Input, Map, Progress, ReadFailure, ReadId, RequestId, SubscriptionId};
+use sv_engine::{Effect, Engine, Event, Input, Map, Progress, ReadFailure, ReadId, RequestId, SubscriptionId};
 use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Position, TableName};
-use sv_ports::{StoreError, Tab};
+use sv_ports::{LogEvent, StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
 use tokio::time::Instant;
 
 use self::answers::{Asker, Awaits};
 use self::frontiers::Frontiers;
-use self::hand_overs::HandOvers;
-pub(crate) use self::slices::SLICE_ROWS;
 use crate::capacity::{Capacity, OVER_CAPACITY};
 use crate::delays::Delays;
 use crate::front::Front;
@@ -38,7 +35,9 @@ use crate::requests::SyncPage;
 use crate::scan_limit::{ScanLimits, TOO_MANY_SCANS};
 use crate::scans::ScanCosts;
 use crate::shared::{Requests, Shared};
+use crate::shared_log::Heard;
 use crate::tail_writer::TailWriter;
+use crate::witnesses::KnownCommits;
 
 /// A write to a socket costs about as much as encoding this many rows.
 const WRITE_COST: usize = 16;
@@ -87,8 +86,6 @@ pub(crate) struct State {
     work_done: metrics::Counter,
     work_counted: u64,
     events_delivered: u64,
-    /// How many turns each worker may take in a slice in which they all work.
-    turns_together: usize,
     /// The share of new queries to refuse, and how much of a refusal is owed.
     pub shed_share: f64,
     shed_owed: f64,
@@ -108,7 +105,7 @@ impl State {
         let (subscriptions, frontiers, requests, last_request, delays, orders, to_renew, woken) =
             Default::default();
         State {
-            engine: Engine::with_threads(front.config.engine_tuning(), front.config.threads.clone()),
+            engine: Engine::new(front.config.engine_tuning()),
             started: Instant::now(),
             subscriptions,
             scanned_tables: BTreeMap::new(),
@@ -133,7 +130,6 @@ impl State {
             work_done: metrics::counter!("sharedview_engine_work_total"),
             work_counted: 0,
             events_delivered: 0,
-            turns_together: 1,
             shed_share: 0.0,
             shed_owed: 0.0,
             capacity: Capacity::default(),
@@ -171,16 +167,23 @@ impl State {
         self.tails.wake_clients();
     }
 
-    pub fn start(&mut self, checkpoint: Checkpoint) {
+    pub fn take(&mut self, Heard { event, commits }: Heard) {
+        match event {
+            LogEvent::Start(checkpoint) => self.start(checkpoint, commits),
+            LogEvent::Batch(batch) => self.follow(batch),
+        }
+    }
+
+    fn start(&mut self, checkpoint: Checkpoint, commits: KnownCommits) {
         (self.delays, self.scan_limits, self.frontiers) = Default::default();
         let (now, Checkpoint { epoch, position, .. }) = (Instant::now(), checkpoint.clone());
         let mut effects = self.engine.step(now - self.started, Input::Start(checkpoint));
         self.publish_catalog(position, &mut effects);
-        self.front.start(epoch, position);
+        self.front.start(epoch, position, commits);
         effects.into_iter().for_each(|effect| self.carry_out(effect, None));
     }
 
-    pub fn follow(&mut self, batch: Arc<Batch>) {
+    fn follow(&mut self, batch: Arc<Batch>) {
         self.delays.arrived(&batch);
         self.scan_limits.count_changes(&batch);
         let now = Instant::now();
@@ -287,9 +290,7 @@ impl State {
                 }
             }
             Effect::Deliver { subscription, through, events } => {
-                let mut done = HandOvers::default();
-                done.count(&self.delays, &self.tails[subscription], &events);
-                self.count_hand_overs(done);
+                self.count_delivery(subscription, &events);
                 self.tails.deliver(subscription, through, events);
             }
             Effect::FellBehind { subscription, cause } => {
@@ -311,6 +312,17 @@ impl State {
             }
             Effect::CaughtUp { request, events, reached } => self.send_events(request, (events, reached)),
             Effect::Refused { request, reason } => self.refuse(request, reason, error),
+        }
+    }
+
+    fn count_delivery(&mut self, id: SubscriptionId, events: &[Event]) {
+        let Some(position) = events.first().map(|first| first.candidate.position) else { return };
+        let shared = &self.tails[id];
+        self.events_delivered += events.len() as u64;
+        self.woken += shared.clients.load(Relaxed) * (WRITE_COST + events.len());
+        self.delays.count(position);
+        if let Some(named) = shared.named.get() {
+            named.count_delivery(events.len() as u64, || self.delays.age_of(position));
         }
     }
 

@@ -9,14 +9,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Ending, Event, Progress, SubscriptionId, prefetch, run_each};
+use sv_engine::{Ending, Event, Progress, SubscriptionId, prefetch};
 use sv_model::{Catalog, Epoch, Position};
 use sv_query::Digest;
 use tokio::time::Instant;
 
 use crate::front::Front;
 use crate::lane::Lane;
-use crate::named_shapes::WITHDRAWN;
+use crate::named_shapes::{WITHDRAWN, has_other_shapes};
 use crate::refusal::Refusal;
 use crate::registry::Registry;
 use crate::requests::CaughtUp;
@@ -82,14 +82,12 @@ pub(crate) struct TailWriter {
     runs: VecDeque<(Instant, Run, usize)>,
     bytes: usize,
     own: Filling,
-    /// What other threads have changed.
-    to_wake: Vec<Vec<Arc<Shared>>>,
 }
 
 impl TailWriter {
     pub fn new(front: Arc<Front>) -> TailWriter {
-        let (subscriptions, to_check, runs, bytes, own, to_wake) = Default::default();
-        TailWriter { front, subscriptions, to_check, runs, bytes, own, to_wake }
+        let (subscriptions, to_check, runs, bytes, own) = Default::default();
+        TailWriter { front, subscriptions, to_check, runs, bytes, own }
     }
 
     pub fn get(&self, id: SubscriptionId) -> Option<&Arc<Shared>> {
@@ -132,12 +130,6 @@ impl TailWriter {
         let all = ids.filter_map(|id| self.get(id));
         prefetch(all.clone());
         prefetch(all.map(|shared| (Arc::strong_count(shared), shared.glance())));
-    }
-
-    /// Takes over what another thread has done.
-    pub fn adopt(&mut self, mut filling: Filling) {
-        self.add_run(&mut filling);
-        self.to_wake.push(filling.to_wake);
     }
 
     fn add_run(&mut self, Filling { deliveries, bytes, .. }: &mut Filling) {
@@ -203,12 +195,12 @@ impl TailWriter {
     ) {
         let front = self.front.clone();
         let registry = &mut *front.registry.write();
-        let is_new_incarnation = catalog.lineage.current() != registry.catalog.lineage.current();
-        let has_new_shapes = catalog.named_shapes != registry.catalog.named_shapes
-            || catalog.policies != registry.catalog.policies;
-        if has_new_shapes && let Some(judge) = front.shapes_judge.get() {
-            judge.take_catalog(catalog);
+        // An edge has no shared log to tell the judge.
+        if front.is_edge.load(Relaxed) && has_other_shapes(&registry.catalog, catalog) {
+            front.shapes_judge.get().into_iter().for_each(|judge| judge.take_catalog(catalog));
         }
+        let is_new_incarnation = catalog.lineage.current() != registry.catalog.lineage.current();
+        let has_new_shapes = has_other_shapes(&registry.catalog, catalog);
         if epoch == registry.epoch && (is_new_incarnation || has_new_shapes) {
             for Entry { name, shared, .. } in self.subscriptions.values_mut() {
                 let reason = match shared.named.get() {
@@ -248,9 +240,7 @@ impl TailWriter {
     /// channel finds its other shapes as far as the one that woke it.
     pub fn wake_clients(&mut self) {
         self.front.outboxes.publish(self.front.frontier());
-        let wake = |changed: Vec<Arc<Shared>>| changed.into_iter().for_each(|shared| shared.wake_clients());
-        wake(std::mem::take(&mut self.own.to_wake));
-        run_each(&*self.front.config.threads, self.to_wake.drain(..), wake);
+        self.own.to_wake.drain(..).for_each(|shared| shared.wake_clients());
     }
 
     /// Trims the tails to their age and to a bound in bytes, oldest delivery first.
@@ -272,11 +262,7 @@ impl TailWriter {
             prefetch(run.iter().filter_map(|(id, _)| Some(self.get(*id)?.tail.is_locked())));
             run.into_iter().for_each(forget)
         };
-        let (config, count) = (&self.front.config, old.iter().map(Run::len).sum::<usize>());
-        match config.tuning.parallel_posts.is_reached_by(2 * count) {
-            true => run_each(&*config.threads, old, forget_run),
-            false => old.into_iter().for_each(forget_run),
-        }
+        old.into_iter().for_each(forget_run);
         while self.bytes > limit_bytes
             && let Some((_, run, bytes)) = self.runs.front_mut()
             && let Some(delivery) = run.pop_front()

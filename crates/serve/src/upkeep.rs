@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::lag::Lag;
 use crate::node::Node;
+use crate::reports::Report;
 use crate::state::State;
 
 /// Arrangements are renewed this many times within the store's retention.
@@ -54,15 +55,12 @@ impl Upkeep {
         node.scheduler.next_round(0);
         self.renew(state, now);
         state.shed_share = lag.shed_share();
-        metrics::gauge!("sharedview_serve_lag_seconds").set(lag.of_node());
-        metrics::gauge!("sharedview_stalled_subscriptions")
-            .set(lag.stall.as_ref().map_or(0, |it| it.subscriptions) as f64);
         node.tick(lag.overload().is_none(), lag.log);
         state.delays.report(now);
         state.scans.report();
         state.plan_times.report(&node.named_shapes, now);
         self.charge.record(statistics.bytes() + state.tails.bytes());
-        self.report(state, &statistics);
+        self.report(state, statistics, lag);
     }
 
     fn renew(&mut self, state: &mut State, now: Instant) {
@@ -94,21 +92,18 @@ impl Upkeep {
         }
     }
 
-    fn report(&mut self, state: &State, statistics: &Statistics) {
-        metrics::gauge!("sharedview_serve_position").set(state.engine.mark().frontier().0 as f64);
-        metrics::gauge!("sharedview_subscriptions").set(statistics.subscriptions as f64);
-        metrics::gauge!("sharedview_views").set(statistics.views as f64);
-        metrics::gauge!("sharedview_view_bytes")
-            .set((statistics.view_bytes + statistics.related_bytes + statistics.dropped_view_bytes) as f64);
-        metrics::gauge!("sharedview_view_history_bytes").set(statistics.view_history_bytes as f64);
-        metrics::gauge!("sharedview_empty_group_bytes").set(statistics.empty_group_bytes as f64);
-        metrics::gauge!("sharedview_own_row_bytes").set(statistics.own_row_bytes as f64);
-        metrics::gauge!("sharedview_window_bytes").set(statistics.window_bytes as f64);
-        metrics::gauge!("sharedview_live_buffer_bytes").set(statistics.buffered_bytes as f64);
-        metrics::gauge!("sharedview_tail_bytes").set(state.tails.bytes() as f64);
-        metrics::gauge!("sharedview_accounted_bytes").set(self.node.config.account.used() as f64);
-        metrics::gauge!("sharedview_catching_up").set(statistics.catching_up as f64);
+    fn report(&mut self, state: &State, statistics: Statistics, lag: &Lag) {
         let (now, then) = (statistics.counters, std::mem::replace(&mut self.reported, statistics.counters));
+        let report = Report {
+            engine: statistics,
+            frontier: state.engine.mark().frontier(),
+            tail_bytes: state.tails.bytes(),
+            lag: lag.of_node(),
+            stalled: lag.stall.as_ref().map_or(0, |it| it.subscriptions),
+            arrival_seconds: state.delays.lag_seconds,
+            shape_seconds: state.plan_times.lag_seconds.clone(),
+        };
+        self.node.reports.file(self.node.number, report);
         metrics::counter!("sharedview_views_extended_total")
             .increment(now.views_extended - then.views_extended);
         metrics::counter!("sharedview_evictions_total", "reason" => "lease")

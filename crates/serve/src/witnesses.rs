@@ -22,8 +22,9 @@ const BLOCK_OVERHEAD: usize = 8;
 
 pub(crate) struct Witnesses {
     store: Arc<dyn Store>,
-    known: Arc<RwLock<Known>>,
-    /// By [`Known::starts`] and [`CommitsRead::through`].
+    /// How often the worker has started afresh from the log, and the commits since. Those before may be of another future.
+    known: RwLock<(u64, KnownCommits)>,
+    /// By the number of starts and [`CommitsRead::through`].
     reads: SingleFlight<(u64, Position, Purpose), Answer>,
 }
 
@@ -38,10 +39,12 @@ pub(crate) enum Purpose {
 /// The position that a read was made for, and what the store answered.
 type Answer = (Position, Result<Arc<CommitTimes>, StoreError>);
 
+/// The commits of one history, which all the workers that are in it share.
+#[derive(Clone, Default)]
+pub(crate) struct KnownCommits(Arc<RwLock<Known>>);
+
 #[derive(Default)]
 struct Known {
-    /// How often the node has started afresh from the log. What it knew before may be of another future.
-    starts: u64,
     /// `recent` has every commit in `(after, reached]`, and at most `most_commits`.
     after: Position,
     reached: Position,
@@ -89,31 +92,23 @@ impl Known {
     }
 }
 
-impl Witnesses {
-    pub fn new(store: Arc<dyn Store>, most_commits: usize) -> Witnesses {
-        let known = Arc::new(RwLock::new(Known { most_commits, ..Known::default() }));
-        Witnesses { store, known, reads: SingleFlight::default() }
+impl KnownCommits {
+    pub fn after(after: Position, most_commits: usize) -> KnownCommits {
+        KnownCommits(Arc::new(RwLock::new(Known { most_commits, after, reached: after, ..Known::default() })))
     }
 
-    /// Forgets everything, since the batches that follow need not continue those before.
-    pub fn start(&self, after: Position) {
-        let known = &mut *self.known.write();
-        let (starts, most_commits) = (known.starts + 1, known.most_commits);
-        *known = Known { starts, most_commits, after, reached: after, ..Known::default() };
+    pub fn is(&self, other: &KnownCommits) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     /// The batches that follow are of the same history, but begin later.
     pub fn skip_to(&self, after: Position) {
-        let known = &mut *self.known.write();
+        let known = &mut *self.0.write();
         (known.after, known.reached, known.recent) = (after, after, VecDeque::new());
     }
 
-    pub fn starts(&self) -> u64 {
-        self.known.read().starts
-    }
-
     pub fn note(&self, batch: &Batch) {
-        let known = &mut *self.known.write();
+        let known = &mut *self.0.write();
         for commit in batch.transactions.iter().map(CommitTime::of) {
             // A large transaction comes in several parts.
             if commit.position <= known.reached {
@@ -128,6 +123,26 @@ impl Witnesses {
         }
         known.reached = batch.to.position;
     }
+}
+
+impl Witnesses {
+    pub fn new(store: Arc<dyn Store>) -> Witnesses {
+        Witnesses { store, known: RwLock::default(), reads: SingleFlight::default() }
+    }
+
+    /// Forgets the commits that it had, since the batches that follow need not continue those before.
+    pub fn start(&self, commits: KnownCommits) {
+        let known = &mut *self.known.write();
+        *known = (known.0 + 1, commits);
+    }
+
+    pub fn starts(&self) -> u64 {
+        self.known.read().0
+    }
+
+    pub fn known(&self) -> KnownCommits {
+        self.known.read().1.clone()
+    }
 
     /// The witness, if finding it needs no read.
     pub fn in_memory(&self, position: Position) -> Option<Witness> {
@@ -136,7 +151,7 @@ impl Witnesses {
 
     /// The last commit up to the position, if finding it needs no read.
     pub fn last_commit(&self, position: Position) -> Option<CommitTime> {
-        self.known.read().last_through(position)
+        self.known.read().1.0.read().last_through(position)
     }
 
     /// It is `None` if the time of the commit is gone for good, or was never kept. The node must have reached the position.
@@ -177,24 +192,22 @@ impl Witnesses {
         purpose: Purpose,
     ) -> Result<CommitTime, StoreError> {
         loop {
-            let (starts, (at, through)) = {
-                let known = self.known.read();
+            let (starts, KnownCommits(known)) = self.known.read().clone();
+            let (at, through) = {
+                let known = known.read();
                 match known.last_through(position) {
                     Some(commit) => return Ok(commit),
                     None if position > known.reached => return Err(sv_ports::Outage::Behind.into()),
-                    None => (known.starts, known.to_read(position)),
+                    None => known.to_read(position),
                 }
             };
-            let (store, known) = (self.store.clone(), self.known.clone());
+            let store = self.store.clone();
             let read = async move {
                 metrics::counter!("sharedview_witness_reads_total").increment(1);
                 let read = CommitsRead { history, at, through, is_optional: purpose == Purpose::Give };
                 let block = store.commit_times(read).await.map(Arc::new);
-                if let Ok(block) = &block
-                    && let mut known = known.write()
-                    && known.starts == starts
-                {
-                    known.keep(through, block.clone());
+                if let Ok(block) = &block {
+                    known.write().keep(through, block.clone());
                 }
                 (at, block)
             };
@@ -241,7 +254,8 @@ mod tests {
     #[test]
     #[ignore = "it is a measurement"]
     fn cost_of_witnesses() {
-        let witnesses = Witnesses::new(Arc::new(NoStore), 1 << 20);
+        let witnesses = Witnesses::new(Arc::new(NoStore));
+        witnesses.start(KnownCommits::after(Position(0), 1 << 20));
         let (position, catalog, changes) = Default::default();
         let transactions = vec![Transaction { position, xid: 1, committed_at: 0, catalog, changes }; 250];
         let mut batch = Batch {
@@ -255,7 +269,7 @@ mod tests {
                 batch.to.position.0 += 500;
                 transaction.position = batch.to.position;
             }
-            witnesses.note(&batch);
+            witnesses.known().note(&batch);
         });
         println!("{:.1} ns to note a commit", noting / 250.0);
         for (age, commits) in

@@ -71,7 +71,8 @@ pub struct ServeArguments {
     #[arg(long, env = "SHAREDVIEW_THREADS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub threads: Option<u16>,
-    /// How many more threads a busy serve node divides its subscriptions among [default: half the cores, and at most 4].
+    /// The most workers that a serve node divides its users among. Each has a thread, and is started only when the others
+    /// are full [default: the cores].
     #[arg(long, env = "SHAREDVIEW_WORKERS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
     pub workers: Option<u8>,

@@ -212,7 +212,8 @@ impl HealthCheck {
                 self.cluster.as_ref().is_some_and(|cluster| !cluster.roster.has_seen_every_shard());
             // An overloaded node may also think that it is cut off, because it has no time to listen.
             let overload = serve.overload().map(|overload| overload.to_string());
-            let refusal = overload.or_else(|| serve.health().err().map(|refusal| refusal.to_string()));
+            let refusal =
+                overload.or_else(|| serve.health_of_node().err().map(|refusal| refusal.to_string()));
             let outdone =
                 (self.relief.is_outdone() || self.relief_from_waits.is_outdone()).then(|| OUTDONE.into());
             let stall = serve

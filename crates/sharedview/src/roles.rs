@@ -144,5 +144,5 @@ pub fn serve_config(
         ..sv_serve::Config::default()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Ok(config.with_workers(workers.map_or((cores / 2).clamp(1, 4), usize::from)))
+    Ok(config.with_workers(workers.map_or(cores, usize::from)))
 }

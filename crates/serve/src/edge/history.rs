@@ -76,7 +76,9 @@ impl State {
         self.upstreams.retain(|other, _| *other == node);
         let ended = self.subscriptions.drain().map(|(id, _)| (id, Ending::Restarted.into()));
         self.tails.change_catalog((epoch, &catalog, catalog_since), ended);
-        self.front.start(epoch, mark.frontier());
+        let commits =
+            crate::witnesses::KnownCommits::after(mark.frontier(), self.front.config.recent_commits);
+        self.front.start(epoch, mark.frontier(), commits);
         self.skipped_to = Position::default();
         self.judge_nodes();
     }
@@ -154,6 +156,7 @@ impl State {
             }
             Some(mut batch) if batch.to >= mark => {
                 batch.transactions.retain(|it| it.position > mark.frontier());
+                self.front.witnesses.known().note(&batch);
                 self.front.advance(&Batch { from: mark, ..batch });
             }
             _ => {}

@@ -113,7 +113,12 @@ impl Edge {
                 let edge = edge.upgrade();
                 async move { edge.ok_or(NO_NODE)?.current_epoch().await }.boxed()
             };
-            let front = Arc::new(Front::new(config, Box::new(current_epoch), store, ingest));
+            let front = Arc::new(Front::new(crate::common::Common::new(
+                config,
+                Box::new(current_epoch),
+                store,
+                ingest,
+            )));
             let (subscriptions, upstreams, placement, catch_ups, requests, plans) = Default::default();
             let (tails, no_lane) = (TailWriter::new(front.clone()), front.new_lane(&Arc::default()));
             let state = State {

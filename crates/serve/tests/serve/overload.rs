@@ -1,12 +1,11 @@
 //! When a node says that it is overloaded, and when it must not.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use sv_serve::{Config, Feed, Overload, Refusal, Serve, Share, Threads};
+use sv_serve::{Config, Feed, Overload, Refusal, Serve};
 use tokio::time::{Instant, advance, sleep};
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
@@ -132,40 +131,6 @@ async fn a_backlog_that_cannot_be_delivered_makes_no_bystander_late() {
         assert!(!longest.is_zero(), "the log was never held");
         assert!(longest < Duration::from_secs(if stuck == 2 { 1 } else { 2 }), "{longest:?}");
     }
-}
-
-/// Notes the most workers that have been given to the threads at once.
-#[derive(Debug)]
-struct Counted(Arc<dyn Threads>, AtomicUsize);
-
-impl Threads for Counted {
-    fn run(&self, shares: Vec<Share<'_>>) {
-        self.1.fetch_max(shares.len(), Ordering::Relaxed);
-        self.0.run(shares);
-    }
-}
-
-#[tokio::test]
-async fn workers_on_real_threads_share_the_read_of_a_move_and_give_everybody_its_rows() {
-    let world = kestrel();
-    world.commit(
-        (0..2200).map(|user| put(MEMBERS, user, 1, user)).chain((0..100).map(|id| put(TASKS, id, 7, 0))),
-    );
-    let config = Config::default().with_workers(4);
-    let threads = Arc::new(Counted(config.threads.clone(), AtomicUsize::new(0)));
-    let serve = world.serve(Config { silence: Duration::MAX, threads: threads.clone(), ..config }).await;
-    let mut feeds = join_all((0..2200).map(async |user| live(&serve, &visible_to(user)).await)).await;
-    let reads = world.0.lock().reads;
-    let positions = [world.commit([put(TEAM_PROJECTS, 1, 1, 7)]), world.commit([put(TASKS, 0, 7, 1)])];
-    for feed in &mut feeds {
-        let mut seen = Vec::new();
-        while seen.len() < 101 {
-            seen.extend(feed.next().await.unwrap().events.iter().map(|event| event.candidate.position));
-        }
-        assert_eq!(seen, [&[positions[0]; 100][..], &positions[1..]].concat());
-    }
-    assert_eq!(world.0.lock().reads, reads + 1);
-    assert_eq!(threads.1.load(Ordering::Relaxed), 4);
 }
 
 fn scan(number: i64) -> String {

@@ -154,7 +154,8 @@ impl Client {
         let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
         let refetched = self.refetched;
         let work = stream::once(async move {
-            match there.roles().and_then(|roles| roles.serve.clone()) {
+            match there.roles().and_then(|roles| Some(crate::node::worker_for(roles.serve.as_ref()?, &shape)))
+            {
                 Some(serve) => answer(serve, shape, offset, refetched, count),
                 None => stream::iter([Err(Refusal::Unavailable("starting").into())]).boxed(),
             }

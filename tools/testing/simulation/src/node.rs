@@ -1,8 +1,10 @@
 //! The real roles, wired as `crates/sharedview` wires them, with limits small enough to be met.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::fast::FixedState;
 use rand::prelude::*;
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, ClusterNode, Roster};
@@ -11,6 +13,7 @@ use sv_http::LocalChannels;
 use sv_ingest::Ingester;
 use sv_log::BatchLog;
 use sv_ports::{NodeId, StoreCopy};
+use sv_query::Shape;
 use sv_serve::{Relay, Serve};
 use sv_store::StoreNode;
 
@@ -123,15 +126,9 @@ impl Machine {
     }
 }
 
-/// Steps the engine's workers one after another, in an order that the seed chooses.
-#[derive(Debug)]
-struct SeededOrder(parking_lot::Mutex<StdRng>);
-
-impl sv_serve::Threads for SeededOrder {
-    fn run(&self, mut shares: Vec<sv_serve::Share<'_>>) {
-        shares.shuffle(&mut *self.0.lock());
-        shares.into_iter().for_each(|share| share());
-    }
+/// The worker that has the shape.
+pub fn worker_for(serve: &Serve, shape: &Shape) -> Serve {
+    serve.place(FixedState::default().hash_one(shape))
 }
 
 /// A random power of two.
@@ -185,7 +182,8 @@ fn serve_config(random: &mut StdRng, retention: Duration, tuning: sv_serve::Tuni
         retention,
         recent_commits: sized(random, 2, 12),
         tuning,
-        threads: Arc::new(SeededOrder(random.clone().into())),
+        workers: [1, 2, 4, 4][random.clone().random_range(0..4)],
+        worker_subscriptions: random.clone().random_range(1..4),
         ..Default::default()
     }
 }

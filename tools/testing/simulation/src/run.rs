@@ -415,7 +415,7 @@ impl Run {
             let (roles, _clock) = (running.process.roles()?, running.enter());
             let serve = roles.serve.as_ref()?;
             Some(serve.status())
-                .filter(|it| serve.health().is_err() || !is_current(it.epoch.zip(Some(it.frontier))))
+                .filter(|it| serve.health_of_node().is_err() || !is_current(it.epoch.zip(Some(it.frontier))))
         };
         if let Some(status) = self.running.values().find_map(behind) {
             Some(format!("a serve node is behind: {status:?}"))

@@ -146,7 +146,10 @@ impl Reader {
             (shape.clone(), offset.clone(), *lacks_first_page, *refetched);
         let there = process.clone();
         let work = stream::once(async move {
-            match (there.roles().and_then(|roles| roles.serve.clone()), offset) {
+            match (
+                there.roles().and_then(|roles| Some(crate::node::worker_for(roles.serve.as_ref()?, &shape))),
+                offset,
+            ) {
                 (Some(serve), Some(offset)) if again => first_page_again(serve, shape, offset),
                 (Some(serve), offset) => answer(serve, shape, offset, refetched, count),
                 (None, _) => stream::iter([Err(Refusal::Unavailable("starting").into())]).boxed(),

@@ -1,0 +1,81 @@
+//! What all the workers of a node have in common, because it is the node's own or does not depend on a worker's position.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use sv_model::{Epoch, Position, SourceHistory};
+use sv_ports::{Ingest, IngestError, Room, SharedReading, SourceSnapshot, Store};
+use tokio::sync::Semaphore;
+
+use crate::collations::CollationCache;
+use crate::column_leases::ColumnLeases;
+use crate::config::Config;
+use crate::held_pages::HeldPages;
+use crate::lane::Frontier;
+use crate::named_shapes::ShapesJudge;
+use crate::refusal::Refusal;
+use crate::reports::Reports;
+
+/// Nobody is waiting for these, and each may have the source fill new groups.
+const CONCURRENT_PATH_CHANGES: usize = 4;
+const CONCURRENT_LONG_FILTERS: usize = 2;
+/// The memory for the large rows that have been read for first syncs, and that an engine has not finished with.
+pub(crate) const LARGE_ROWS_BYTES: usize = 256 << 20;
+
+/// [`sv_ports::Log::current_epoch`], which an edge asks a serve node for.
+pub(crate) type CurrentEpoch =
+    Box<dyn Fn() -> BoxFuture<'static, Result<Option<Epoch>, Refusal>> + Send + Sync>;
+
+pub(crate) struct Common {
+    pub config: Config,
+    pub current_epoch: CurrentEpoch,
+    pub store: Arc<dyn Store>,
+    pub ingest: Arc<dyn Ingest>,
+    pub source_head: SharedReading<Result<Position, IngestError>>,
+    pub head_of_primary: SharedReading<Result<(Position, Option<SourceHistory>), IngestError>>,
+    pub source_snapshot: SharedReading<Option<SourceSnapshot>>,
+    pub collations: Arc<CollationCache>,
+    pub column_leases: ColumnLeases,
+    pub shapes_judge: OnceLock<Arc<dyn ShapesJudge>>,
+    /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
+    pub awaited: Frontier,
+    /// Whether the process fails its health check.
+    pub is_failing: AtomicBool,
+    pub held_pages: HeldPages,
+    pub large_rows: Arc<Room>,
+    /// The turns of clients that stay connected, and are being moved to better access paths.
+    pub path_changes: Semaphore,
+    pub long_filters: Arc<Semaphore>,
+    pub reports: Reports,
+}
+
+impl Common {
+    pub fn new(
+        config: Config,
+        current_epoch: CurrentEpoch,
+        store: Arc<dyn Store>,
+        ingest: Arc<dyn Ingest>,
+    ) -> Arc<Common> {
+        Arc::new(Common {
+            collations: CollationCache::new(ingest.clone(), config.text_order),
+            held_pages: HeldPages::new(config.buffer_bytes),
+            config,
+            current_epoch,
+            store,
+            ingest,
+            source_head: SharedReading::new(Duration::ZERO),
+            head_of_primary: SharedReading::new(sv_ports::PRIMARY_CHECK_INTERVAL),
+            source_snapshot: SharedReading::new(Duration::ZERO),
+            column_leases: ColumnLeases::default(),
+            shapes_judge: OnceLock::new(),
+            awaited: Frontier::default(),
+            is_failing: AtomicBool::new(false),
+            large_rows: Arc::new(Room::new(LARGE_ROWS_BYTES)),
+            path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
+            long_filters: Arc::new(Semaphore::new(CONCURRENT_LONG_FILTERS)),
+            reports: Reports::default(),
+        })
+    }
+}

@@ -1,0 +1,188 @@
+//! A serve node's workers. Each is a whole engine with its own position, on a thread of its own, and none waits for another.
+//!
+//! They share [the log](crate::shared_log), the row cache, and [what does not depend on a position](crate::common). Each has
+//! its own views and follows every commit, so a node starts with one, and adds another only when those that it has are full.
+
+mod elsewhere;
+mod placement;
+
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use sv_engine::TICK;
+use sv_ports::{Ingest, Log, Store};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use self::elsewhere::Elsewhere;
+pub(crate) use self::placement::Seat;
+use self::placement::{Load, Placement};
+use crate::common::Common;
+use crate::config::Config;
+use crate::driver;
+use crate::front::Front;
+use crate::narrowed::{Audiences, Host, give_turns};
+use crate::node::Node;
+use crate::planner::Planner;
+use crate::shared_log::{Heard, SharedLog};
+use crate::source_snapshots::SourceSnapshots;
+
+/// A worker's share of busy time is an average over about this many ticks, so that one storm starts no other worker.
+const TICKS_AVERAGED: f64 = 10.0;
+/// Idle subscriptions are found within about this long after they have lingered.
+const SWEEP: Duration = Duration::from_secs(20);
+
+pub(crate) struct Worker {
+    pub host: Arc<Host>,
+    pub snapshots: Arc<SourceSnapshots>,
+    pub runtime: Handle,
+    _tasks: JoinSet<Infallible>,
+    /// Its thread ends when this is dropped.
+    thread: Option<oneshot::Sender<Infallible>>,
+}
+
+pub(crate) struct Workers {
+    pub log: Arc<SharedLog>,
+    common: Arc<Common>,
+    rows: Arc<dyn Store>,
+    /// The runtime of the node's own tasks.
+    main: Handle,
+    /// They are started in order, and never stopped.
+    all: Box<[OnceLock<Arc<Worker>>]>,
+    placement: Mutex<Placement>,
+    tasks: Mutex<JoinSet<Infallible>>,
+}
+
+impl Workers {
+    /// Starts the first worker. All tasks and threads end when the last reference is dropped.
+    pub fn start(
+        config: Config,
+        log: Arc<dyn Log>,
+        mut store: Arc<dyn Store>,
+        mut ingest: Arc<dyn Ingest>,
+    ) -> Arc<Workers> {
+        let (main, saved) = (Handle::current(), log.clone());
+        if config.has_threads {
+            store = Arc::new(Elsewhere(store, main.clone()));
+            ingest = Arc::new(Elsewhere(ingest, main.clone()));
+        }
+        let current_epoch = move || {
+            let saved = saved.clone();
+            async move { Ok(saved.current_epoch().await?) }.boxed()
+        };
+        let rows = Arc::new(config.row_cache(store.clone()));
+        let events = (*rows).clone().hearing(log.follow(None));
+        let all = (0..config.workers).map(|_| OnceLock::new()).collect();
+        let common = Common::new(config, Box::new(current_epoch), store, ingest);
+        let (log, (placement, tasks)) = (SharedLog::new(log, common.clone()), Default::default());
+        let workers = Arc::new(Workers { log: log.clone(), common, rows, main, all, placement, tasks });
+        let first = workers.new_node(0);
+        workers.run(first, log.read_from_first(), &mut workers.placement.lock());
+        workers.tasks.lock().spawn(log.fill(events));
+        workers.tasks.lock().spawn(Workers::watch(Arc::downgrade(&workers)));
+        workers
+    }
+
+    /// Those that have been started.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Worker>> {
+        self.all.iter().map_while(OnceLock::get)
+    }
+
+    pub fn get(&self, number: usize) -> &Arc<Worker> {
+        self.all[number].get().expect("the worker has been started")
+    }
+
+    /// Finds the user's worker, or chooses one.
+    pub fn place(&self, user: u64) -> Seat {
+        let (placement, config) = (&mut *self.placement.lock(), &self.common.config);
+        placement.find(user).unwrap_or_else(|| {
+            let (emptiest, is_full) = placement.emptiest(config.worker_subscriptions);
+            let added = if is_full { self.add(placement) } else { None };
+            placement.seat(user, added.unwrap_or(emptiest), config.max_subscriptions)
+        })
+    }
+
+    /// Starts another worker, if it can take clients at once. Returns its number.
+    fn add(&self, placement: &mut Placement) -> Option<usize> {
+        let number = self.iter().count();
+        let sibling = &self.get(0).host.node;
+        if number == self.all.len() || sibling.health().is_err() {
+            return None;
+        }
+        let (start, events) = self.log.read_from_end(number)?;
+        let node = self.new_node(number);
+        node.state.write().take(start);
+        node.hearing.join(&sibling.hearing);
+        self.run(node, events, placement);
+        Some(number)
+    }
+
+    fn new_node(&self, number: usize) -> Arc<Node> {
+        let _timers = self.main.enter();
+        let front = Arc::new(Front::new(self.common.clone()));
+        Arc::new(Node::new(number, front, self.log.log.clone(), self.rows.clone()))
+    }
+
+    fn run(&self, node: Arc<Node>, events: BoxStream<'static, Heard>, placement: &mut Placement) {
+        let (runtime, thread) = match self.common.config.has_threads {
+            true => start_thread(node.number),
+            false => (self.main.clone(), None),
+        };
+        let (mut tasks, snapshots) = (JoinSet::new(), Arc::<SourceSnapshots>::default());
+        tasks.spawn_on(driver::run(node.clone(), events), &runtime);
+        tasks.spawn_on(give_turns(node.scheduler.clone()), &runtime);
+        tasks.spawn_on(node.front.clone().keep_hearing(), &runtime);
+        tasks.spawn_on(snapshots.clone().run(node.front.clone()), &runtime);
+        let (number, planner) = (node.number, Planner::new(node.clone()));
+        let host = Arc::new(Host { node, planner, audiences: Audiences::default() });
+        self.all[number]
+            .get_or_init(|| Arc::new(Worker { host, snapshots, runtime, _tasks: tasks, thread }));
+        placement.add_worker();
+    }
+
+    /// Measures the workers' loads at each tick, and sets the node's gauges.
+    async fn watch(this: std::sync::Weak<Workers>) -> Infallible {
+        let (mut measured, mut swept, mut busy) = (Instant::now(), Instant::now(), Vec::new());
+        loop {
+            sleep(TICK).await;
+            let Some(this) = this.upgrade() else { continue };
+            let elapsed = std::mem::replace(&mut measured, Instant::now()).elapsed();
+            this.common.reports.set_gauges();
+            let placement = &mut *this.placement.lock();
+            busy.resize(this.iter().count(), (Duration::ZERO, 0.0));
+            for (worker, (total, share)) in this.iter().zip(&mut busy) {
+                let now = worker.busy_time();
+                *share += ((now - std::mem::replace(total, now)).div_duration_f64(elapsed) - *share)
+                    / TICKS_AVERAGED;
+                let subscriptions = worker.host.node.usage().subscriptions;
+                placement.measure(worker.host.node.number, Load { subscriptions, busy: *share });
+            }
+            if swept.elapsed() >= this.common.config.linger + SWEEP {
+                placement.sweep();
+                swept = measured;
+            }
+        }
+    }
+}
+
+impl Worker {
+    /// For how long its thread has been at work. It is zero if it has no thread, so that a simulation replays exactly.
+    fn busy_time(&self) -> Duration {
+        self.thread.as_ref().map_or(Duration::ZERO, |_| self.runtime.metrics().worker_total_busy_duration(0))
+    }
+}
+
+fn start_thread(number: usize) -> (Handle, Option<oneshot::Sender<Infallible>>) {
+    let runtime = Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.expect("the process can open a few more files");
+    let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
+    let thread = std::thread::Builder::new().name(format!("worker-{number}"));
+    thread.spawn(move || runtime.block_on(ended).ok()).expect("the process can start a few more threads");
+    (handle, Some(alive))
+}
