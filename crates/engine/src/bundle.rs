@@ -9,7 +9,7 @@ use sv_model::{Key, Position, SortKey, Xid};
 
 use crate::budget::Budget;
 use crate::event::{Candidate, Event};
-use crate::ids::{Map, Set};
+use crate::ids::Set;
 use crate::meter::{HeldRows, Meter};
 use crate::plan::SharedPlan;
 use crate::sorted_candidates::SortedCandidates;
@@ -36,44 +36,6 @@ pub struct Cut {
     pub position: Position,
     pub xid: Xid,
     pub key: SortKey,
-}
-
-/// Unsorted copies of bundles, by their addresses. Each is kept with its original, so that no address is used again.
-#[derive(Default)]
-pub struct Copies {
-    made: Map<usize, [Arc<Bundle>; 2]>,
-    /// The changed rows that may yet be copied too. Threads that count references to the same row take turns at it.
-    pub rows: usize,
-}
-
-impl Copies {
-    /// The copies share their parts wherever the originals do.
-    pub fn of(&mut self, bundle: &Arc<Bundle>, meter: &Meter) -> Arc<Bundle> {
-        let address = Arc::as_ptr(bundle).addr();
-        if let Some([_, copy]) = self.made.get(&address) {
-            return copy.clone();
-        }
-        let (sorted, decided) = (Sorted::new(), undecided(bundle.is_certain()));
-        let copy = Arc::new(match &**bundle {
-            Bundle::Rows { rows, .. } if rows.len() <= self.rows => {
-                self.rows -= rows.len();
-                let rows = meter.hold(rows.iter().map(|row| Arc::new(row.copy(row.group.clone(), true))));
-                Bundle::Rows { rows, sorted, decided }
-            }
-            Bundle::Rows { rows, .. } => {
-                Bundle::Rows { rows: meter.hold(rows.iter().cloned()), sorted, decided }
-            }
-            Bundle::Union { parts, rows, .. } => Bundle::Union {
-                parts: parts.iter().map(|it| self.of(it, meter)).collect(),
-                rows: *rows,
-                sorted,
-                decided,
-            },
-            Bundle::Cuts(cuts) => Bundle::Cuts(cuts.clone()),
-        });
-        self.made.insert(address, [bundle.clone(), copy.clone()]);
-        copy
-    }
 }
 
 fn undecided(is_certain: bool) -> Decided {

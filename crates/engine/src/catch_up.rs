@@ -26,7 +26,7 @@ use crate::operator::State;
 use crate::page_size::pages_for;
 use crate::progress::Progress;
 use crate::requests::Leaving;
-use crate::scheduler::Job;
+use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::tuning::Tuning;
 use crate::worker::Worker;
@@ -181,8 +181,8 @@ impl CatchUps {
         self.queue_if_due(worker, class);
     }
 
-    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, writer: &Worker) {
-        self.look_for_stalls(shared, worker, writer);
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
+        self.look_for_stalls(shared, worker);
         self.running.values_mut().for_each(|(_, cohort)| cohort.tick(shared, worker));
         for class in Vec::from_iter(self.waiting.keys().copied()) {
             self.queue_if_due(worker, class);
@@ -194,7 +194,7 @@ impl CatchUps {
         if waiting.is_due(&self.tuning, class, worker.now) {
             waiting.is_queued = true;
             self.queues.entry(class.queue()).or_default().classes.push_back(class);
-            worker.scheduler.wake(worker.task(class.plan, Job::FormCohorts));
+            worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
         } else if waiting.gathered.is_empty()
             && waiting.newest.is_none()
             && !waiting.expects_more(&self.tuning, worker.now)
@@ -221,7 +221,7 @@ impl CatchUps {
             queue.pages += pages_for(&members);
             self.waiting_count -= members.len();
             let id = self.running.insert_with_key(|id| {
-                let task = worker.task(class.plan, Job::CatchUp(id));
+                let task = Task { plan: class.plan, job: Job::CatchUp(id) };
                 worker.scheduler.wake(task);
                 (class, Cohort::new(shared, task, (class.read_priority(), class.lag > 0), members))
             });
@@ -236,7 +236,7 @@ impl CatchUps {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         id: CohortId,
         budget: &mut Budget,
     ) {
@@ -293,8 +293,7 @@ impl CatchUps {
     /// Keeps a load that has met a locked table from holding up the cohorts that need nothing from that table.
     pub fn load_met_lock(&mut self, shared: &Shared, worker: &mut Worker, id: LoadId, is_divided: bool) {
         let load = shared.loads.get(id).expect("the load is under way");
-        let own = worker.id;
-        for &waiter in load.waiters.iter().filter(|waiter| waiter.worker == own) {
+        for &waiter in &load.waiters {
             let Job::CatchUp(id) = waiter.job else { continue };
             if is_divided {
                 // It finds out which of the parts it needs.
@@ -351,7 +350,7 @@ impl CatchUps {
             waiting.separated.push(members);
         }
         self.queue_if_due(worker, class);
-        worker.scheduler.wake(worker.task(class.plan, Job::FormCohorts));
+        worker.scheduler.wake(Task { plan: class.plan, job: Job::FormCohorts });
     }
 
     /// Refuses all the requests of a plan whose last subscription has ended.

@@ -207,7 +207,7 @@ impl Cohort {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
         if worker.reads.is_reading(self.task) {
@@ -247,7 +247,7 @@ impl Cohort {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         budget: &mut Budget,
     ) -> Option<Reading> {
         let (ids, span) = (
@@ -532,7 +532,7 @@ impl Cohort {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         Reading { end, stage, .. }: &mut Reading,
         budget: &mut Budget,
     ) -> bool {

@@ -48,7 +48,7 @@ impl FirstSync {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         budget: &mut Budget,
     ) -> Result<bool, Reason> {
         let Some((rows, more)) = self.read(shared, worker, live, budget)? else { return Ok(false) };
@@ -60,7 +60,7 @@ impl FirstSync {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         budget: &mut Budget,
     ) -> Result<Option<ResultPage>, Reason> {
         let Place { asker, subscription: id, .. } = self.place;

@@ -12,6 +12,7 @@ use crate::event::Event;
 use crate::ids::{ReadId, RequestId, SubscriptionId};
 use crate::probe::NOT_HYDRATED;
 use crate::progress::Progress;
+use crate::usage::Usage;
 
 /// Leaves the position of a first sync to the engine. It is no earlier than the frontier at the request, and is where a new
 /// subscription goes live, so its client has nothing to catch up on.
@@ -72,11 +73,11 @@ pub enum Input {
     Tick,
     /// Does a fraction of a millisecond's work, of whatever is waiting.
     Work,
-    /// The same, but only of what `Engine::work_together` leaves out.
-    WorkOfWriter,
     /// Says whether the node as a whole is late. While it is, live changes come before resumes, and those before first syncs.
     /// Leases also last longer, since to drop everybody from live delivery would only add to the work.
     Late(bool),
+    /// What the node's other engines now take of its limits.
+    Others(Box<Usage>),
     /// The subscription's next first syncs count towards this user's share of the engine. Zero is nobody in particular.
     ForUser(SubscriptionId, u32),
 }
@@ -294,39 +295,9 @@ impl Statistics {
     }
 }
 
-/// How much of the [limits](crate::Limits) an engine takes. Several engines can share one set of them.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Usage {
-    pub subscriptions: usize,
-    pub view_bytes: usize,
-}
-
-impl std::iter::Sum for Usage {
-    fn sum<I: Iterator<Item = Usage>>(all: I) -> Usage {
-        all.fold(Usage::default(), |sum, one| Usage {
-            subscriptions: sum.subscriptions + one.subscriptions,
-            view_bytes: sum.view_bytes + one.view_bytes,
-        })
-    }
-}
-
-macro_rules! counters {
-    ($($(#[$about:meta])* pub $name:ident: u64,)*) => {
-        /// How often things have happened since the engine started.
-        #[derive(Clone, Copy, Debug, Default)]
-        pub struct Counters {
-            $($(#[$about])* pub $name: u64,)*
-        }
-
-        impl std::iter::Sum for Counters {
-            fn sum<I: Iterator<Item = Counters>>(of_workers: I) -> Counters {
-                of_workers.fold(Counters::default(), |a, b| Counters { $($name: a.$name + b.$name,)* })
-            }
-        }
-    };
-}
-
-counters! {
+/// How often things have happened since the engine started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
     /// The work of all turns, in units of about a hash lookup.
     pub work: u64,
     pub views_extended: u64,

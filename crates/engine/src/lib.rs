@@ -11,16 +11,15 @@
 //! changed rows ────────────────────────────────────┘
 //! ```
 //!
-//! Its state is in two parts. One *writer* owns all that does not depend on the subscriber, such as the views. *Workers*
-//! own the subscriptions, and only read the rest. The writer and the workers take turns, and the workers can all
-//! [work at once](Engine::work_together) on threads that the driver lends.
+//! Its state is in two parts. The *writer* owns all that does not depend on the subscriber, such as the views. The *worker*
+//! has the subscriptions, and its tasks only read the rest. An engine runs on one thread, and a node may have several.
 //!
 //! The modules are best read in this order.
 //!
 //! | | |
 //! |---|---|
 //! | `progress`, `event`, `interface` | The order of a stream, its events, and the engine's inputs and effects. |
-//! | `tuning` | Every limit and threshold. |
+//! | `tuning`, `usage` | Every limit and threshold, and how a node's engines share the limits. |
 //! | `meter`, `large_transactions` | The memory of the rows that are in hand, and the room for them. |
 //! | `views`, `probe` | Subqueries are answered from shared, multi-version views. |
 //! | `reach`, `routing`, `plans` | The walk from subscriptions to views, and back from rows to subscriptions. |
@@ -94,12 +93,11 @@ mod summaries;
 mod summarised_span;
 mod tallies;
 mod tasks;
-mod threads;
 mod ticks;
 mod tournament;
 mod trail;
 mod tuning;
-mod turns;
+mod usage;
 mod views;
 mod window;
 mod worker;
@@ -112,10 +110,9 @@ pub use event::{Candidate, Event, Operation, Relation};
 pub use ids::{Map, PlanId, ReadId, RequestId, Set, SubscriptionId};
 pub use interface::{
     Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, LATEST, ReadFailure, ReadRequest,
-    Reason, Statistics, Usage,
+    Reason, Statistics,
 };
 pub use progress::Progress;
 pub use subscriptions::{identity, plan_ending};
-pub use threads::{OneThread, Share, Threads, run_each};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};
-pub use turns::Turns;
+pub use usage::{Part, Usage};

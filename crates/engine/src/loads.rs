@@ -8,7 +8,7 @@ use std::sync::Arc;
 use slotmap::SlotMap;
 use sv_model::{Cursor, Group, Item, Key, Position, Priority, TableId, Want};
 
-use crate::ids::{FamilyId, LoadId, Map, Set, SubscriptionId, ViewId, WorkerId};
+use crate::ids::{FamilyId, LoadId, Map, Set, SubscriptionId, ViewId};
 use crate::interface::{ReadRequest, Reason};
 use crate::progress::Span;
 use crate::reads::Answer;
@@ -87,7 +87,7 @@ impl Load {
     }
 
     pub fn task(&self, id: LoadId) -> Task {
-        Task { worker: WorkerId::WRITER, plan: self.asker.task.plan, job: Job::Load(id) }
+        Task { plan: self.asker.task.plan, job: Job::Load(id) }
     }
 
     pub fn is_of_rows(&self) -> bool {
@@ -155,7 +155,7 @@ impl Load {
         }
         if self.related_bytes > tuning.limits.related_bytes() {
             return Err(Reason::RelatedRowsTooLarge);
-        } else if self.is_of_rows() && views.bytes() > tuning.limits.view_bytes {
+        } else if self.is_of_rows() && views.bytes() > views.room() {
             return Err(Reason::NoRoomForViews);
         } else if self.history_bytes > tuning.limits.history_bytes() {
             return Err(Reason::TooFarBehind);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use slotmap::SlotMap;
 use sv_model::{Cursor, Group, Page};
 
-use crate::ids::{Map, ReadId, WorkerId};
+use crate::ids::{Map, ReadId};
 use crate::interface::{Effect, ReadFailure, ReadRequest};
 use crate::scheduler::Task;
 use crate::tuning::Tuning;
@@ -49,8 +49,8 @@ enum Outstanding {
     Answered(Answer),
 }
 
+#[derive(Default)]
 pub struct Reads {
-    worker: WorkerId,
     reads: SlotMap<ReadId, Read>,
     by_task: Map<Task, Outstanding>,
     /// When a read began that has failed, if the store has answered none since the failure.
@@ -58,12 +58,8 @@ pub struct Reads {
 }
 
 impl Reads {
-    pub fn new(worker: WorkerId) -> Reads {
-        Reads { worker, reads: SlotMap::default(), by_task: Map::default(), unanswered_since: None }
-    }
-
     pub fn get(&self, id: ReadId) -> Option<&Read> {
-        self.reads.get(id.toggle(self.worker))
+        self.reads.get(id)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Read> {
@@ -83,7 +79,7 @@ impl Reads {
     pub fn start(&mut self, task: Task, request: ReadRequest, now: Duration) -> Effect {
         assert!(!request.groups.is_empty(), "a read names at least one group");
         let read = Read { task, request: request.clone(), began: now, pause: None, unavailable_since: None };
-        let read = self.reads.insert(read).toggle(self.worker);
+        let read = self.reads.insert(read);
         let earlier = self.by_task.insert(task, Outstanding::Asked(read));
         assert!(earlier.is_none(), "a task has one read at a time");
         Effect::Read { read, request, delay: Duration::ZERO }
@@ -92,7 +88,7 @@ impl Reads {
     /// Notes a failure, and returns how much of live delivery's patience the read has used. On a late node a read can be
     /// slow for longer than a lease, and a moment's outage must not then end it.
     pub fn note_failure(&mut self, id: ReadId, failure: ReadFailure, now: Duration) -> Duration {
-        let read = &mut self.reads[id.toggle(self.worker)];
+        let read = &mut self.reads[id];
         match failure {
             ReadFailure::Unavailable => now - *read.unavailable_since.get_or_insert(now),
             _ => now - read.began,
@@ -101,7 +97,7 @@ impl Reads {
 
     /// Asks again after a pause, which doubles each time. This is the only place where a read is retried.
     pub fn retry(&mut self, id: ReadId, tuning: &Tuning) -> Effect {
-        let read = &mut self.reads[id.toggle(self.worker)];
+        let read = &mut self.reads[id];
         tuning.first_pause.count(read.pause.is_none());
         let delay = read.pause.map_or(tuning.first_pause.get(), |last| tuning.longest_pause.cap(2 * last));
         read.pause = Some(delay);
@@ -110,8 +106,7 @@ impl Reads {
 
     /// Keeps the page for its task, and returns the task.
     pub fn answer(&mut self, id: ReadId, page: Page) -> Task {
-        let Read { task, request, .. } =
-            self.reads.remove(id.toggle(self.worker)).expect("the read is under way");
+        let Read { task, request, .. } = self.reads.remove(id).expect("the read is under way");
         self.by_task.insert(task, Outstanding::Answered(Answer { asked: request.groups, page }));
         task
     }
@@ -127,7 +122,7 @@ impl Reads {
     /// Forgets the task's read or its page.
     pub fn cancel(&mut self, task: Task) -> Option<Effect> {
         let Outstanding::Asked(id) = self.by_task.remove(&task)? else { return None };
-        self.reads.remove(id.toggle(self.worker));
+        self.reads.remove(id);
         Some(Effect::CancelRead(id))
     }
 }

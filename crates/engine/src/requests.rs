@@ -1,8 +1,8 @@
-//! All that a worker's task can change in what is shared.
+//! All that a task can change in what is shared.
 //!
-//! A task only reads [`Shared`](crate::shared::Shared), and leaves a request for the writer instead. No task needs the
-//! outcome in the turn in which it asks. The writer must take the requests in order, and before it makes any change of
-//! its own: a hold must come before the next trim, and a load or a watch before the next batch.
+//! A task holds references into [`Shared`](crate::shared::Shared) while it runs, so it leaves a request for the writer.
+//! The writer must take the requests in order, and before it makes any change of its own: a hold
+//! must come before the next trim, and a load or a watch before the next batch.
 
 use std::sync::Arc;
 

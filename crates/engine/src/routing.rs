@@ -385,32 +385,6 @@ impl<'a> Router<'a> {
         self.plan.paths_of(child).map(holders).sum::<Option<usize>>().unwrap_or(0)
     }
 
-    /// Finishes a walk that has [stopped at a key](Routed::by_key), or rather one of so many parts of that walk. It tells
-    /// the visitor whether the subscription has read the key all through the span.
-    pub fn each_direct_reader(
-        self,
-        ((path, key), span): (&ViewKey, Span),
-        (part, parts): (usize, usize),
-        mut visit: impl FnMut(SubscriptionId, bool),
-    ) {
-        let readers = |path: PathId, key: &Key| self.subscribers.by_key[path.0].get(key.encoded());
-        let Keys::Values(child) = self.plan.path(*path).keys else {
-            return readers(*path, key).skip(part).step_by(parts).for_each(|id| visit(id, true));
-        };
-        for inner in self.plan.paths_of(child) {
-            let holders = self.views.holders(self.plan.family(inner)).get(key.encoded());
-            let mut holders = Vec::from_iter(holders.skip(part).step_by(parts));
-            holders.sort_unstable();
-            let views = holders.iter().filter_map(|id| self.views.get(*id));
-            prefetch(views.clone().map(View::glance));
-            prefetch(views.clone().map(|view| self.subscribers.has(inner, &view.key)));
-            for view in views {
-                let is_kept = view.keeps(key, span) || planted!("flip-taken-as-certain");
-                readers(inner, &view.key).for_each(|id| visit(id, is_kept));
-            }
-        }
-    }
-
     /// Goes a level at a time and unites the bundles that meet in a view, so that a team's members are listed
     /// once however many of its projects have changed rows. If any bundle is certain, `to_prove` is the span of them all.
     fn join(

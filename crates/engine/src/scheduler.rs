@@ -15,7 +15,7 @@ use std::hash::Hash;
 
 use sv_model::Priority;
 
-use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, SubscriptionId, WorkerId};
+use crate::ids::{CohortId, LoadId, Map, MoveId, PageId, PlanId, RequestId, SubscriptionId};
 
 /// Small deliveries get this many times the share of any other class.
 const SMALL_DELIVERY_SHARE: u64 = 8;
@@ -31,7 +31,6 @@ const COST_WHILE_LATE: u64 = 4;
 /// that has nothing to do, or that no longer exists, is harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Task {
-    pub worker: WorkerId,
     pub plan: PlanId,
     pub job: Job,
 }
@@ -122,7 +121,7 @@ type Payer = (u32, PlanId);
 /// Queues of tasks, of which the one that has had the least goes next.
 struct FairQueues<K> {
     /// A queue is here for as long as it has tasks or is taking its turn.
-    queues: Map<K, VecDeque<(PlanId, Job)>>,
+    queues: Map<K, VecDeque<Task>>,
     /// Those that wait for a turn, by the virtual time at which they are due.
     due: BTreeSet<(u64, K)>,
     /// The virtual time, which advances with the work that is done.
@@ -134,7 +133,7 @@ impl<K: Copy + Ord + Hash> FairQueues<K> {
         FairQueues { queues: Map::default(), due: BTreeSet::new(), now: 0 }
     }
 
-    fn queue(&mut self, key: K) -> &mut VecDeque<(PlanId, Job)> {
+    fn queue(&mut self, key: K) -> &mut VecDeque<Task> {
         self.queues.entry(key).or_insert_with(|| {
             self.due.insert((self.now + 1, key));
             VecDeque::new()
@@ -156,11 +155,7 @@ impl<K: Copy + Ord + Hash> FairQueues<K> {
     }
 }
 
-/// The writer has one, and so has each worker.
 pub struct Scheduler {
-    worker: WorkerId,
-    /// Other workers' tasks that have been woken here.
-    foreign: Vec<Task>,
     lanes: FairQueues<Lane>,
     /// The tasks of the first syncs' lane, and whose turn it is while that lane has one.
     first_syncs: FairQueues<Payer>,
@@ -169,13 +164,8 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(worker: WorkerId) -> Scheduler {
-        let (lanes, first_syncs) = (FairQueues::new(), FairQueues::new());
-        Scheduler { worker, foreign: Vec::new(), lanes, first_syncs, payer: None, is_late: false }
-    }
-
-    pub fn take_foreign(&mut self) -> Vec<Task> {
-        std::mem::take(&mut self.foreign)
+    pub fn new() -> Scheduler {
+        Scheduler { lanes: FairQueues::new(), first_syncs: FairQueues::new(), payer: None, is_late: false }
     }
 
     pub fn has_work(&self) -> bool {
@@ -183,45 +173,32 @@ impl Scheduler {
     }
 
     pub fn wake(&mut self, task: Task) {
-        match task.worker == self.worker {
-            true => self.queue(task).push_back((task.plan, task.job)),
-            false => self.foreign.push(task),
-        }
+        self.queue(task).push_back(task);
     }
 
     /// A task whose turn ended before its work did goes on first in its lane's next turn.
     pub fn resume(&mut self, task: Task) {
-        self.queue(task).push_front((task.plan, task.job));
+        self.queue(task).push_front(task);
     }
 
     /// Resumes a task that has had far more than its share. It takes turns with others of its kind, in a lane where no
     /// ordinary task waits behind it.
     pub fn postpone(&mut self, task: Task) {
-        self.lanes.queue(Lane(Class::Costly, task.plan)).push_back((task.plan, task.job));
+        self.lanes.queue(Lane(Class::Costly, task.plan)).push_back(task);
     }
 
-    fn queue(&mut self, task: Task) -> &mut VecDeque<(PlanId, Job)> {
+    fn queue(&mut self, task: Task) -> &mut VecDeque<Task> {
         let of_lane = self.lanes.queue(task.lane());
         task.payer().map_or(of_lane, |payer| self.first_syncs.queue(payer))
     }
 
-    /// The lane whose turn is next, and how far off that is in virtual time.
-    pub fn next(&self) -> Option<(u64, Lane)> {
-        self.lanes.due.first().map(|(due, lane)| (due - self.lanes.now, *lane))
-    }
-
     pub fn next_plan(&self) -> Option<PlanId> {
-        match self.next()? {
-            (_, Lane(Class::FirstSyncs, _)) => {
-                Some(self.first_syncs.queues[&self.first_syncs.due.first()?.1].front()?.0)
+        match self.lanes.due.first()?.1 {
+            Lane(Class::FirstSyncs, _) => {
+                Some(self.first_syncs.queues[&self.first_syncs.due.first()?.1].front()?.plan)
             }
-            (_, Lane(_, plan)) => Some(plan),
+            Lane(_, plan) => Some(plan),
         }
-    }
-
-    /// Lets virtual time pass while another scheduler on the same thread has its turn. No lane may be due sooner.
-    pub fn wait(&mut self, time: u64) {
-        self.lanes.now += time;
     }
 
     pub fn begin_turn(&mut self) -> Option<Lane> {
@@ -231,11 +208,10 @@ impl Scheduler {
     }
 
     pub fn next_task(&mut self, lane: Lane) -> Option<Task> {
-        let (plan, job) = match &self.payer {
-            Some(payer) => self.first_syncs.queues.get_mut(payer)?.pop_front()?,
-            None => self.lanes.queues.get_mut(&lane)?.pop_front()?,
-        };
-        Some(Task { worker: self.worker, plan, job })
+        match &self.payer {
+            Some(payer) => self.first_syncs.queues.get_mut(payer)?.pop_front(),
+            None => self.lanes.queues.get_mut(&lane)?.pop_front(),
+        }
     }
 
     pub fn end_turn(&mut self, lane: Lane, work: usize, subscriptions_of: impl Fn(PlanId) -> usize) {

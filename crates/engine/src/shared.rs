@@ -15,6 +15,7 @@ use crate::routing::Router;
 use crate::summaries::Summaries;
 use crate::tallies::Tallies;
 use crate::tuning::Tuning;
+use crate::usage::Part;
 use crate::views::{Horizon, Views};
 
 pub struct Shared {
@@ -72,6 +73,7 @@ impl Shared {
 
     /// Whether the views' history is over its bound in bytes.
     pub fn is_history_full(&self) -> bool {
-        self.views.history_bytes() > self.tuning.limits.history_bytes()
+        self.views.history_bytes()
+            > self.views.others.leaves(Part::History, self.tuning.limits.history_bytes())
     }
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use slotmap::SecondaryMap;
+use slotmap::SlotMap;
 use sv_model::{Catalog, Epoch, Position};
 use sv_query::{Params, Plan};
 
-use crate::ids::{Map, PlanId, SubscriptionId};
+use crate::ids::{PlanId, SubscriptionId};
 use crate::interface::{Ending, Identity};
 
 pub struct Subscription {
@@ -26,12 +26,9 @@ pub struct Subscription {
     pub user: u32,
 }
 
-/// Those of one worker.
 #[derive(Default)]
 pub struct Subscriptions {
-    /// They are boxed, since the other workers' subscriptions leave gaps.
-    entries: SecondaryMap<SubscriptionId, Box<Subscription>>,
-    count_by_plan: Map<PlanId, usize>,
+    entries: SlotMap<SubscriptionId, Subscription>,
     constant_bytes: usize,
 }
 
@@ -53,19 +50,15 @@ impl Subscriptions {
     }
 
     pub fn get(&self, id: SubscriptionId) -> Option<&Subscription> {
-        self.entries.get(id).map(Box::as_ref)
+        self.entries.get(id)
     }
 
     pub fn get_mut(&mut self, id: SubscriptionId) -> Option<&mut Subscription> {
-        self.entries.get_mut(id).map(Box::as_mut)
+        self.entries.get_mut(id)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SubscriptionId, &Subscription)> {
-        self.entries.iter().map(|(id, subscription)| (id, &**subscription))
-    }
-
-    pub fn has_any_of(&self, plan: PlanId) -> bool {
-        self.count_by_plan.contains_key(&plan)
+        self.entries.iter()
     }
 
     /// The subscription's constants, if it is live and has yet to be given the transaction at this position.
@@ -74,17 +67,14 @@ impl Subscriptions {
         (subscription.delivered? < position).then_some(&subscription.params)
     }
 
-    pub fn insert(&mut self, id: SubscriptionId, subscription: Subscription) {
+    pub fn insert(&mut self, subscription: Subscription) -> SubscriptionId {
         self.constant_bytes += constant_bytes(&subscription.params);
-        *self.count_by_plan.entry(subscription.plan).or_default() += 1;
-        self.entries.insert(id, subscription.into());
+        self.entries.insert(subscription)
     }
 
     pub fn remove(&mut self, id: SubscriptionId) -> Option<Subscription> {
-        let removed = *self.entries.remove(id)?;
+        let removed = self.entries.remove(id)?;
         self.constant_bytes -= constant_bytes(&removed.params);
-        let others = self.count_by_plan.remove(&removed.plan).expect("it was counted") - 1;
-        self.count_by_plan.extend((others > 0).then_some((removed.plan, others)));
         Some(removed)
     }
 }

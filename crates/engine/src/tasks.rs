@@ -1,4 +1,4 @@
-//! The work that a worker has in hand, under its three schedules. Nothing here can change what is shared.
+//! The work that is in hand for particular subscriptions, under the three schedules. Nothing here can change what is shared.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use crate::related::Followers;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::tuning::Tuning;
+use crate::usage::Part;
 use crate::window::first_rows::list_page;
 use crate::worker::Worker;
 
@@ -43,7 +44,7 @@ impl Tasks {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         task: Task,
         budget: &mut Budget,
     ) {
@@ -70,21 +71,23 @@ impl Tasks {
                     Err(reason) => self.fail(worker, live, task, reason, false),
                 }
             }
-            Job::Load(_) | Job::Locate | Job::Move(_) => unreachable!("it is the writer's task"),
+            Job::Load(_) | Job::Locate | Job::Move(_) => unreachable!("it is a load's or a pipeline's task"),
         }
     }
 
-    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, writer: &Worker) {
-        self.catch_ups.tick(shared, worker, writer);
-        worker.windows.tick(shared.tick);
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker) {
+        self.catch_ups.tick(shared, worker);
+        worker
+            .windows
+            .tick(shared.tick, shared.views.others.leaves(Part::Windows, shared.tuning.limits.window_bytes));
     }
 
     /// Ends all the work for a plan whose last subscription has ended.
-    pub fn close(&mut self, worker: &mut Worker, live: &mut Live<'_>, plan: PlanId) {
+    pub fn close(&mut self, worker: &mut Worker, live: &mut Live, plan: PlanId) {
         self.catch_ups.close(worker, plan);
         self.related.close(worker, live, plan);
         worker.windows.close(plan);
-        for task in worker.windows.pages.reads_of(worker.id, plan) {
+        for task in worker.windows.pages.reads_of(plan) {
             worker.end_page(task, None);
         }
         let first_syncs = self.first_syncs.values().map(FirstSync::task).filter(|task| task.plan == plan);
@@ -98,7 +101,7 @@ impl Tasks {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         id: ReadId,
         failure: ReadFailure,
     ) {
@@ -144,7 +147,7 @@ impl Tasks {
         &mut self,
         shared: &Shared,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         waiters: Vec<Task>,
         (failure, waited): (ReadFailure, Duration),
     ) -> (Vec<Task>, Vec<Task>) {
@@ -166,7 +169,7 @@ impl Tasks {
     pub fn fail(
         &mut self,
         worker: &mut Worker,
-        live: &mut Live<'_>,
+        live: &mut Live,
         task: Task,
         reason: Reason,
         is_particular: bool,
@@ -185,7 +188,7 @@ impl Tasks {
                 worker.cancel_read(task);
                 self.first_syncs.remove(&request).into_iter().for_each(|_| worker.refuse(request, reason));
             }
-            Job::Load(_) | Job::Locate | Job::Move(_) => unreachable!("it is the writer's task"),
+            Job::Load(_) | Job::Locate | Job::Move(_) => unreachable!("it is a load's or a pipeline's task"),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sv_model::{Catalog, Page, Position, Priority, Want};
 
 use crate::budget::Budget;
-use crate::ids::{Map, PlanId, ReadId, RequestId, SubscriptionId, WorkerId};
+use crate::ids::{Map, PlanId, ReadId, RequestId, SubscriptionId};
 use crate::interface::{Counters, Effect, Ending, ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::margins::Windows;
@@ -22,10 +22,7 @@ use crate::subscriptions::{Subscription, Subscriptions, identity, plan_ending};
 use crate::tuning::Tuning;
 use crate::views::Hold;
 
-/// It is aligned so that two workers never write to one cache line.
-#[repr(align(128))]
 pub struct Worker {
-    pub id: WorkerId,
     /// The time that came with the current input.
     pub now: Duration,
     pub subscriptions: Subscriptions,
@@ -44,11 +41,10 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub fn new(id: WorkerId, tuning: Arc<Tuning>) -> Worker {
+    pub fn new(tuning: Arc<Tuning>) -> Worker {
         let (now, subscriptions, parked, counters, requests, to_hydrate, effects) = Default::default();
-        let (windows, reads, scheduler) = (Windows::new(tuning), Reads::new(id), Scheduler::new(id));
+        let (windows, reads, scheduler) = (Windows::new(tuning), Reads::default(), Scheduler::new());
         Worker {
-            id,
             now,
             subscriptions,
             windows,
@@ -60,10 +56,6 @@ impl Worker {
             to_hydrate,
             effects,
         }
-    }
-
-    pub fn task(&self, plan: PlanId, job: Job) -> Task {
-        Task { worker: self.id, plan, job }
     }
 
     /// Charges a lane for its turn, of which `budget` is what is left.

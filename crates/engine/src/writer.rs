@@ -1,12 +1,10 @@
-//! The one owner of [`Shared`]. It applies the log, hydrates and trims views, and does what workers [request](Request).
-//!
-//! The [`Worker`] that some methods take is the writer's own. It has the reads and turns of loads, and no subscriptions.
+//! The one owner of [`Shared`]. It applies the log, hydrates and trims views, and does what tasks [request](Request).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Change, Checkpoint, Group, Key, Mark, Position, Priority, Transaction, Want};
+use sv_model::{Batch, Catalog, Checkpoint, Group, Key, Mark, Position, Priority, Want};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
@@ -22,7 +20,7 @@ use crate::requests::{Leaving, Request};
 use crate::routing::Made;
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
-use crate::threads::{Threads, run_each};
+use crate::usage::{Part, Usage};
 use crate::views::Horizon;
 use crate::worker::Worker;
 
@@ -58,6 +56,10 @@ impl Writer {
         &self.shared
     }
 
+    pub fn note_others(&mut self, others: Usage) {
+        self.shared.views.others = others;
+    }
+
     /// Follows the log from here. It must have been [cleared](Writer::clear).
     pub fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {
         let shared = &mut self.shared;
@@ -87,7 +89,6 @@ impl Writer {
     pub fn apply(
         &mut self,
         batch: &Batch,
-        threads: &dyn Threads,
         counters: &mut Counters,
     ) -> (BTreeMap<PlanId, Changed>, Vec<ViewId>) {
         let (shared, mut changed) = (&mut self.shared, BTreeMap::<PlanId, Changed>::new());
@@ -105,16 +106,12 @@ impl Writer {
         let changes =
             batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
         let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
-        let mut keep = |plan, candidate| changed.entry(plan).or_default().rows.push(candidate);
-        if shared.tuning.is_worth_threads(changes.len()) {
-            let size = changes.len().div_ceil(shared.tuning.workers).max(1);
-            let mut found = vec![Vec::new(); shared.tuning.workers];
-            run_each(threads, of.chunks(size).zip(changes.chunks(size)).zip(&mut found), |(part, found)| {
-                each_candidate(shared, part, |plan, candidate| found.push((plan, candidate)))
-            });
-            found.into_iter().flatten().for_each(|(plan, candidate)| keep(plan, candidate));
-        } else {
-            each_candidate(shared, (&of, &changes), keep);
+        for of_one_change in shared.plans.sift(&shared.views, &changes).chunk_by(|a, b| a.0 == b.0) {
+            let mut made = Made::default();
+            for &(at, plan) in of_one_change {
+                let candidates = shared.router(plan).candidates(of[at], changes[at], &mut made);
+                candidates.into_iter().for_each(|it| changed.entry(plan).or_default().rows.push(it));
+            }
         }
         let Shared { summaries, tallies, plans, views, empty, .. } = shared;
         // A cache that the budget does not cover is dropped. Summaries come first, since live delivery uses them.
@@ -182,7 +179,7 @@ impl Writer {
         }
     }
 
-    /// Keeps a lease of history, or half of what there is for as long as that is over its bound in bytes. Workers must
+    /// Keeps a lease of history, or half of what there is for as long as that is over its bound in bytes. Tasks must
     /// give up what needs any more before it is [trimmed](Writer::trim).
     pub fn advance_horizon(&mut self, now: Duration) {
         let shared = &mut self.shared;
@@ -225,11 +222,11 @@ impl Writer {
         });
         summaries.tick(plans, views, (horizon.position, *mark));
         tallies.tick(plans, views, empty);
-        empty.shrink_to(tuning.limits.empty_group_bytes());
+        empty.shrink_to(views.others.leaves(Part::EmptyGroups, tuning.limits.empty_group_bytes()));
         empty.directories.tick();
         oversized.tick(tuning);
         sizes.tick(tuning);
-        own_rows.tick(plans, tuning.limits.view_bytes.saturating_sub(views.bytes()));
+        own_rows.tick(plans, views.room().saturating_sub(views.bytes()), &views.others);
         // A load can outlast a lease. The tasks that wait for it walk their views again, which renews their holds.
         if worker.now - self.holds_renewed > tuning.limits.lease / 4 {
             self.holds_renewed = worker.now;
@@ -362,21 +359,6 @@ impl Writer {
         let Shared { loads, views, .. } = &mut self.shared;
         worker.cancel_read(loads.get(id).expect("the load is under way").task(id));
         loads.end(views, id, is_complete).into_iter().for_each(|waiter| worker.scheduler.wake(waiter));
-    }
-}
-
-/// Visits the candidates of some changes, each of which comes with its transaction, in the order of the changes.
-fn each_candidate(
-    shared: &Shared,
-    (of, changes): (&[&Transaction], &[&Change]),
-    mut visit: impl FnMut(PlanId, Arc<Candidate>),
-) {
-    for of_one_change in shared.plans.sift(&shared.views, changes).chunk_by(|a, b| a.0 == b.0) {
-        let mut made = Made::default();
-        for &(at, plan) in of_one_change {
-            let candidates = shared.router(plan).candidates(of[at], changes[at], &mut made);
-            candidates.into_iter().for_each(|candidate| visit(plan, candidate));
-        }
     }
 }
 

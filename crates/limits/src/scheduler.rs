@@ -73,12 +73,13 @@ impl Scheduler {
 
     /// Begins a round, and gives out up to so many turns. The owner should let the woken tasks run before it calls this again.
     /// It should also call it every so often while nobody waits, or small changes would add up to more than an allowance.
-    pub fn next_round(&self, turns: usize) {
-        let mut woken = Vec::new();
+    /// Returns how many turns it has given.
+    pub fn next_round(&self, turns: usize) -> usize {
+        let (mut woken, mut given) = (Vec::new(), 0);
         let mut state = self.state.lock();
         state.shares.retain(|_, share| !share.waiting.is_empty());
-        for _ in 0..turns {
-            let Some((priority, user)) = state.next_in_line() else { break };
+        while given < turns && let Some((priority, user)) = state.next_in_line() {
+            given += 1;
             let share = state.shares.get_mut(&(priority, user)).expect("a user in a queue has a share");
             share.left += self.turn;
             if share.left > 0 {
@@ -89,6 +90,7 @@ impl Scheduler {
         }
         drop(state);
         woken.into_iter().for_each(Waker::wake);
+        given
     }
 
     fn poll_spend(

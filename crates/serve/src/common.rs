@@ -5,6 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use sv_engine::Usage;
 use sv_model::{Epoch, Position, SourceHistory};
 use sv_ports::{Ingest, IngestError, Room, SharedReading, SourceSnapshot, Store};
 use tokio::sync::Semaphore;
@@ -49,6 +51,8 @@ pub(crate) struct Common {
     pub path_changes: Semaphore,
     pub long_filters: Arc<Semaphore>,
     pub reports: Reports,
+    /// By worker, what it took of the node's limits at the end of its last slice.
+    pub usages: Box<[Mutex<Usage>]>,
 }
 
 impl Common {
@@ -61,6 +65,7 @@ impl Common {
         Arc::new(Common {
             collations: CollationCache::new(ingest.clone(), config.text_order),
             held_pages: HeldPages::new(config.buffer_bytes),
+            usages: (0..config.workers).map(|_| Mutex::default()).collect(),
             config,
             current_epoch,
             store,

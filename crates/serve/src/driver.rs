@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
-use sv_engine::{Input, ReadFailure, TICK};
+use sv_engine::{Input, Part, ReadFailure, TICK};
 use sv_ports::{LogEvent, with_backlog};
 use tokio::task::yield_now;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
@@ -154,7 +154,7 @@ impl Driver {
         if let Some(before) = before {
             self.intake.note_slice([before, state.backlog()], &self.lag);
         }
-        *self.node.usage.lock() = state.engine.usage();
+        *self.node.usages[self.node.number].lock() = state.engine.usage().with(Part::Tails, state.tails.bytes());
         (self.has_work, self.worked_for) = (state.engine.has_work(), self.worked_for + began.elapsed());
         if !self.has_work {
             self.intake.note_idle();

@@ -13,7 +13,7 @@ use sv_limits::Scheduler;
 use sv_model::{Batch, Catalog, Epoch, Mark, Position};
 use sv_ports::watch;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::commits::Commits;
 use crate::common::Common;
@@ -56,6 +56,8 @@ pub(crate) struct Front {
     pub failed_reads: AtomicU64,
     /// Whether a query has been asked for since this was last cleared.
     pub has_arrival: AtomicBool,
+    /// When it last refused a query because the views had no room.
+    pub lacked_room: Mutex<Option<Instant>>,
     pub is_edge: AtomicBool,
     pub commits: Mutex<Commits>,
     pub outboxes: Outboxes,
@@ -98,6 +100,7 @@ impl Front {
             due: Frontier::default(),
             failed_reads: AtomicU64::new(0),
             has_arrival: AtomicBool::new(false),
+            lacked_room: Mutex::default(),
             is_edge: AtomicBool::new(false),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),

@@ -38,8 +38,6 @@ pub(crate) struct Node {
     pub lag: Mutex<(Instant, Lag)>,
     /// Every read of rows goes through it, and then through the row cache.
     pub gateway: Arc<Gateway>,
-    /// As of the end of the last slice.
-    pub usage: Mutex<Usage>,
 }
 
 impl std::ops::Deref for Node {
@@ -63,7 +61,6 @@ impl Node {
             errands: Inbox::default(),
             has_ended_scans: AtomicBool::new(false),
             lag: Mutex::new((Instant::now(), Lag::default())),
-            usage: Mutex::default(),
         }
     }
 
@@ -79,7 +76,11 @@ impl Node {
     }
 
     pub fn usage(&self) -> Usage {
-        *self.usage.lock()
+        *self.usages[self.number].lock()
+    }
+
+    pub fn usage_of_others(&self) -> Usage {
+        self.usages.iter().enumerate().filter(|(number, _)| *number != self.number).map(|(_, it)| *it.lock()).sum()
     }
 
     pub fn lag(&self) -> Lag {

@@ -25,6 +25,9 @@ pub(crate) use crate::templates::Planned;
 use crate::templates::Templates;
 
 const SHORT_FILTER_BYTES: usize = 1024;
+/// With more shapes than this being planned, each waits for a turn. The runtime takes its tasks in order, so the log and the
+/// store's answers would otherwise wait behind a whole wave of them.
+const WAVE: usize = 32;
 /// Planning starts again when it has changed the catalog, or when a migration has.
 const ATTEMPTS: usize = 8;
 /// Bounds the planning that a forged handle can cause.
@@ -62,6 +65,7 @@ struct Parsed {
     query: Query,
     /// The size of the filter and its parameters.
     filter_bytes: usize,
+    _under_way: Arc<()>,
 }
 
 struct Found {
@@ -74,11 +78,14 @@ struct Found {
 pub(crate) struct Planner {
     templates: Mutex<Templates>,
     node: Arc<Node>,
+    /// Each shape that is being planned has a clone.
+    under_way: Arc<()>,
 }
 
 impl Planner {
     pub fn new(node: Arc<Node>) -> Planner {
-        Planner { templates: Mutex::new(Templates::new(node.config.account.clone())), node }
+        let templates = Mutex::new(Templates::new(node.config.account.clone()));
+        Planner { templates, node, under_way: Arc::default() }
     }
 
     /// Subscribes on the best access paths whose hash is not among the `unreadable`.
@@ -237,9 +244,9 @@ impl Planner {
 
     async fn parse(&self, shape: &Shape) -> Result<Parsed, Refusal> {
         let filter_bytes = shape.filter_bytes() + shape.window.as_ref().map_or(0, |it| it.order_by.len());
-        let shape = shape.clone();
+        let (shape, _under_way) = (shape.clone(), self.under_way.clone());
         let query = self.compute(filter_bytes, move || Query::parse(&shape)).await??;
-        Ok(Parsed { query, filter_bytes })
+        Ok(Parsed { query, filter_bytes, _under_way })
     }
 
     /// Plans the query, or else brings the catalog closer to what it needs and returns `None`.
@@ -393,6 +400,9 @@ impl Planner {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Refusal> {
         if filter_bytes <= SHORT_FILTER_BYTES {
+            if Arc::strong_count(&self.under_way) > WAVE {
+                self.node.give_way().await;
+            }
             return Ok(work());
         }
         // A channel does not poll this future while its client is not reading. So a task waits for the turn, and is

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sv_engine::{TICK, Usage};
+use sv_engine::{Part, TICK, Usage};
 use sv_model::{Catalog, Epoch, Incarnation, Position};
 use sv_ports::{Ingest, Log, Relays, Store};
 use sv_query::Shape;
@@ -247,7 +247,8 @@ impl Serve {
 
     /// Of the whole node. Its position is that of the worker that is furthest behind.
     pub fn status(&self) -> Status {
-        let Usage { mut subscriptions, view_bytes, .. } = self.nodes().map(Node::usage).sum();
+        let usage: Usage = self.nodes().map(Node::usage).sum();
+        let (mut subscriptions, view_bytes) = (usage[Part::Subscriptions], usage[Part::Views] + usage[Part::PrivateViews]);
         if let Source::Edge(edge, _) = &self.source {
             subscriptions = edge.subscriptions();
         }

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Effect, Engine, Event, Input, Map, Progress, ReadFailure, ReadId, RequestId, SubscriptionId};
+use sv_engine::{Effect, Engine, Event, Input, Map, Part, Usage, Progress, ReadFailure, ReadId, RequestId, SubscriptionId};
 use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Position, TableName};
 use sv_ports::{LogEvent, StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
@@ -92,6 +92,8 @@ pub(crate) struct State {
     capacity: Capacity,
     /// Whether the node as a whole was late at the last tick.
     pub is_late: bool,
+    /// What the node's other workers took of its limits at the last tick.
+    others: Usage,
 }
 
 fn recipients(effects: &[Effect]) -> impl Iterator<Item = SubscriptionId> + Clone {
@@ -134,6 +136,7 @@ impl State {
             shed_owed: 0.0,
             capacity: Capacity::default(),
             is_late: false,
+            others: Usage::default(),
         }
     }
 
@@ -144,10 +147,16 @@ impl State {
         effects.into_iter().for_each(|effect| self.carry_out(effect, None));
     }
 
+    pub fn note_others(&mut self, others: Usage) {
+        self.others = others;
+        self.step(Input::Others(others.into()));
+    }
+
     /// The log should wait once only half a buffer is left, since moves that are under way can add to it.
     pub fn backlog(&self) -> Backlog {
         let engine = &self.engine;
-        let limit = engine.buffer_limit() - self.front.config.buffer_bytes / 2;
+        let own = self.others.leaves(Part::Buffer, engine.buffer_limit());
+        let limit = own - own.min(self.front.config.buffer_bytes) / 2;
         Backlog {
             room: limit.checked_sub(engine.buffered_bytes()),
             expected_bytes: engine.expected_bytes(),
@@ -163,7 +172,7 @@ impl State {
         self.frontiers.publish(&self.engine, &mut self.tails);
         let while_late =
             self.front.config.buffer_bytes.saturating_mul(if self.is_late { TAILS_WHILE_LATE } else { 0 });
-        self.tails.trim(self.engine.buffer_limit().max(while_late));
+        self.tails.trim(self.others.leaves(Part::Tails, self.engine.buffer_limit().max(while_late)));
         self.tails.wake_clients();
     }
 

@@ -38,9 +38,9 @@ struct Entry {
 /// Some deliveries, each with its size.
 type Run = VecDeque<(SubscriptionId, usize)>;
 
-/// What one thread has lately done to tails. Each of the engine's workers has one while they all run.
+/// What has been done to tails since they were last trimmed.
 #[derive(Default)]
-pub(crate) struct Filling {
+struct Filling {
     deliveries: Run,
     bytes: usize,
     /// The events that were last added to a tail. The next tail often shares them.
@@ -49,8 +49,7 @@ pub(crate) struct Filling {
 }
 
 impl Filling {
-    /// With these events, which may be none, the subscription is complete through the position.
-    pub fn deliver(&mut self, shared: &Arc<Shared>, through: Position, events: Arc<[Event]>) {
+    fn deliver(&mut self, shared: &Arc<Shared>, through: Position, events: Arc<[Event]>) {
         self.note_change(shared);
         let kept = shared.change_tail(|tail| tail.push(through, events));
         kept.into_iter().for_each(|events| self.count(shared.id, events));
@@ -120,7 +119,7 @@ impl TailWriter {
         self.change(id, |shared| shared.change_tail(|tail| tail.go_live(lane, since)));
     }
 
-    /// See [`Filling::deliver`].
+    /// With these events, which may be none, the subscription is complete through the position.
     pub fn deliver(&mut self, id: SubscriptionId, through: Position, events: Arc<[Event]>) {
         self.own.deliver(&self.subscriptions[id].shared, through, events);
     }

@@ -40,6 +40,7 @@ impl Upkeep {
     pub fn tick(&mut self, lag: &Lag) {
         let (node, now) = (self.node.clone(), Instant::now());
         let state = &mut *node.state.write();
+        state.note_others(node.usage_of_others());
         let statistics = state.engine.statistics();
         if statistics.view_bytes > 2 * node.config.view_bytes {
             tracing::error!(bytes = statistics.view_bytes, "the log has grown the views past their bound");
@@ -52,7 +53,6 @@ impl Upkeep {
         node.has_ended_scans.store(state.has_ended_scans(), Relaxed);
         state.step(Input::Tick);
         state.publish();
-        node.scheduler.next_round(0);
         self.renew(state, now);
         state.shed_share = lag.shed_share();
         node.tick(lag.overload().is_none(), lag.log);

@@ -19,6 +19,7 @@ use crate::interface::{FetchId, ReadFailure, ReadRequest};
 use crate::plans::Plans;
 use crate::scan::Scan;
 use crate::tuning::Tuning;
+use crate::usage::{Part, Usage};
 use crate::views::{Horizon, Supports, Views};
 
 /// One plan's part.
@@ -100,10 +101,13 @@ impl OwnRows {
 
     /// Begins on the plans that have read too much for nobody, and frees what is old or unused. `spare_bytes` is what the
     /// subqueries' views have left of their bound.
-    pub fn tick(&mut self, plans: &Plans, spare_bytes: usize) {
+    pub fn tick(&mut self, plans: &Plans, spare_bytes: usize, others: &Usage) {
         let tuning = self.views.tuning.clone();
         self.pause = self.pause.saturating_sub(1);
-        while self.bytes() > spare_bytes || tuning.own_row_bytes.is_exceeded_by(self.bytes()) {
+        let room = |limit| others.leaves(Part::OwnRows, limit);
+        while self.bytes() > room(spare_bytes)
+            || tuning.own_row_bytes.count(self.bytes() > room(tuning.own_row_bytes.get()))
+        {
             // A part of a plan's rows saves little, so the plan that lacks the most gives up all.
             let plan = self.joins.iter().max_by_key(|(_, join)| join.missing.len()).map(|(plan, _)| *plan);
             self.forget(plan.expect("one has bytes"));

@@ -19,7 +19,7 @@ use crate::worker::Worker;
 
 impl CatchUps {
     /// It is called at each tick.
-    pub(super) fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker, writer: &Worker) {
+    pub(super) fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
         let (now, before) = (worker.now, std::mem::replace(&mut self.last_tick, worker.now));
         if self.running.is_empty() {
             return;
@@ -27,7 +27,7 @@ impl CatchUps {
         let patience = shared.tuning.slow_read.get();
         let spells = |until: Duration, began| until.saturating_sub(began).as_micros() / patience.as_micros();
         let is_of_changes = |read: &Read| matches!(read.request.want, Want::Changes { .. });
-        let reads = || worker.reads.iter().chain(writer.reads.iter());
+        let reads = || worker.reads.iter();
         let slow_changes = reads().filter(|read| is_of_changes(read) && now - read.began >= patience / 2);
         self.slow_plans.extend(slow_changes.map(|read| (read.task.plan, now)));
         self.slow_plans.retain(|_, seen| now - *seen < patience);
@@ -73,8 +73,7 @@ impl CatchUps {
     ) -> Vec<CohortId> {
         let Some(load) = shared.loads.get(id) else { return Vec::new() };
         let cohort = |waiter: &Task| if let Job::CatchUp(id) = waiter.job { Some(id) } else { None };
-        let own = load.waiters.iter().filter(|waiter| waiter.worker == worker.id);
-        let cohorts = own.filter_map(cohort).filter(|id| self.running.contains_key(*id));
+        let cohorts = load.waiters.iter().filter_map(cohort).filter(|id| self.running.contains_key(*id));
         let cohorts = Vec::from_iter(cohorts);
         let is_shared =
             cohorts.iter().any(|id| load.waiters.len() > 1 || self.running[*id].1.subscriptions() > 1);

@@ -7,17 +7,17 @@ use slotmap::SecondaryMap;
 use sv_model::{Batch, Position};
 
 use super::Engine;
-use crate::ids::{Map, PlanId, RequestId, SubscriptionId, ViewId, WorkerId};
+use crate::ids::{PlanId, RequestId, Set, SubscriptionId, ViewId};
 use crate::interface::{Effect, Input};
 use crate::progress::{Progress, Span};
 use crate::related::{Goal, Page};
 
 #[derive(Default)]
 pub struct Relations {
-    /// The workers of the subscriptions that have relations.
-    subscriptions: SecondaryMap<SubscriptionId, WorkerId>,
-    /// The workers of the followers that wait for an answer.
-    requests: Map<RequestId, WorkerId>,
+    /// Those that have relations.
+    subscriptions: SecondaryMap<SubscriptionId, ()>,
+    /// Those whose answers followers wait for.
+    requests: Set<RequestId>,
     /// How many have gone live. They are numbered down from the greatest id, and the driver's requests up from zero.
     live_followers: u64,
     /// The views that a transaction may have changed, if its last part is still to come.
@@ -25,22 +25,22 @@ pub struct Relations {
 }
 
 impl Relations {
-    /// Returns the worker whose followers are to have the effect in place of the driver.
-    fn worker_for(&self, effect: &Effect) -> Option<WorkerId> {
+    /// Whether the followers are to have the effect in place of the driver.
+    fn wants(&self, effect: &Effect) -> bool {
         match effect {
             Effect::Live { subscription, .. }
             | Effect::Deliver { subscription, .. }
             | Effect::FellBehind { subscription, .. }
-            | Effect::Ended { subscription, .. } => self.subscriptions.get(*subscription).copied(),
+            | Effect::Ended { subscription, .. } => self.subscriptions.contains_key(*subscription),
             Effect::Synced { request, .. }
             | Effect::CaughtUp { request, .. }
-            | Effect::Refused { request, .. } => self.requests.get(request).copied(),
-            _ => None,
+            | Effect::Refused { request, .. } => self.requests.contains(request),
+            _ => false,
         }
     }
 
-    pub fn add(&mut self, subscription: SubscriptionId, worker: WorkerId) {
-        self.subscriptions.insert(subscription, worker);
+    pub fn add(&mut self, subscription: SubscriptionId) {
+        self.subscriptions.insert(subscription, ());
     }
 }
 
@@ -53,7 +53,9 @@ impl Engine {
         else {
             return Some(input);
         };
-        let Some(&worker) = self.relations.subscriptions.get(subscription) else { return Some(input) };
+        if !self.relations.subscriptions.contains_key(subscription) {
+            return Some(input);
+        }
         let earlier_pages = if let Input::NextPage { earlier_pages, .. } = input { earlier_pages } else { 0 };
         let (goal, at) = match &mut input {
             Input::FirstSync { at, after, .. } => (Goal::Page(Page::after(after.as_ref()).into()), *at),
@@ -71,21 +73,16 @@ impl Engine {
             _ => unreachable!("it is one of those"),
         };
         let is_catch_up = matches!(goal, Goal::CatchUp { .. });
-        self.tasks[worker.number()].related.add(
-            self.workers.get_mut(worker),
-            (request, subscription),
-            goal,
-            at,
-        );
-        self.relations.requests.extend(is_catch_up.then_some((request, worker)));
+        self.tasks.related.add(&mut self.worker, (request, subscription), goal, at);
+        self.relations.requests.extend(is_catch_up.then_some(request));
         is_catch_up.then_some(input)
     }
 
     /// Ends a step, and returns the effects for the driver.
     pub(super) fn finish_step(&mut self) -> Vec<Effect> {
         self.exchange();
-        let mut effects = std::mem::take(&mut self.workers.writer.effects);
-        self.tasks.iter_mut().for_each(|tasks| effects.append(tasks.related.effects()));
+        let mut effects = std::mem::take(&mut self.worker.effects);
+        effects.append(self.tasks.related.effects());
         effects
     }
 
@@ -95,30 +92,28 @@ impl Engine {
         let mut may_have_more =
             !self.relations.subscriptions.is_empty() || !self.relations.requests.is_empty();
         while std::mem::take(&mut may_have_more) {
-            let Engine { relations, workers, .. } = self;
-            let taken =
-                workers.writer.effects.extract_if(.., |effect| relations.worker_for(effect).is_some());
+            let taken = self.worker.effects.extract_if(.., |effect| self.relations.wants(effect));
             for effect in Vec::from_iter(taken) {
                 self.give_to_followers(effect);
                 may_have_more = true;
             }
-            for number in 0..self.tasks.len() {
-                for input in self.tasks[number].related.take_inputs() {
-                    if let Input::FirstSync { request, .. } | Input::NextPage { request, .. } = input {
-                        self.relations.requests.insert(request, WorkerId::new(number));
-                    }
-                    self.take(input);
-                    may_have_more = true;
+            for input in self.tasks.related.take_inputs() {
+                if let Input::FirstSync { request, .. } | Input::NextPage { request, .. } = input {
+                    self.relations.requests.insert(request);
                 }
+                self.take(input);
+                may_have_more = true;
             }
             self.settle();
         }
     }
 
     fn give_to_followers(&mut self, effect: Effect) {
-        let Engine { relations, workers, tasks, writer, .. } = self;
-        let Some(id) = relations.worker_for(&effect) else { return };
-        let ((worker, mut live), followers) = (workers.with_live(id), &mut tasks[id.number()].related);
+        let Engine { relations, worker, live, tasks, writer, .. } = self;
+        if !relations.wants(&effect) {
+            return;
+        }
+        let followers = &mut tasks.related;
         match effect {
             Effect::Live { subscription, since } => {
                 relations.live_followers += 1;
@@ -134,9 +129,9 @@ impl Engine {
             | Effect::CaughtUp { request, .. }
             | Effect::Refused { request, .. } => {
                 relations.requests.remove(&request);
-                followers.take(writer.shared(), worker, &mut live, effect);
+                followers.take(writer.shared(), worker, live, effect);
             }
-            _ => followers.take(writer.shared(), worker, &mut live, effect),
+            _ => followers.take(writer.shared(), worker, live, effect),
         }
     }
 
@@ -148,30 +143,29 @@ impl Engine {
         changed.dedup();
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
         let changed = if batch.to.is_whole() { std::mem::take(changed) } else { changed.clone() };
-        if self.relations.subscriptions.is_empty()
-            || changed.is_empty() && !self.tasks.iter().any(|it| it.related.has_private())
+        if self.relations.subscriptions.is_empty() || changed.is_empty() && !self.tasks.related.has_private()
         {
             return;
         }
         self.exchange();
-        for ((worker, live), tasks) in self.workers.split().1.zip(&mut self.tasks) {
-            tasks.related.follow(self.writer.shared(), (worker, &live), (batch, span), &changed);
-        }
+        self.tasks.related.follow(
+            self.writer.shared(),
+            (&mut self.worker, &self.live),
+            (batch, span),
+            &changed,
+        );
     }
 
     /// How far a live subscription has come, given how far its own rows have.
     pub(super) fn position_with_relations(&self, id: SubscriptionId, own: Position) -> Position {
-        self.relations
-            .subscriptions
-            .get(id)
-            .map_or(own, |it| self.tasks[it.number()].related.position_of(id, own))
+        self.relations.subscriptions.get(id).map_or(own, |_| self.tasks.related.position_of(id, own))
     }
 
     pub(super) fn is_opening_relations(&self, id: SubscriptionId) -> bool {
-        self.relations.subscriptions.get(id).is_some_and(|it| self.tasks[it.number()].related.is_opening(id))
+        self.relations.subscriptions.get(id).is_some_and(|_| self.tasks.related.is_opening(id))
     }
 
     pub(super) fn plans_held_by_relations(&self) -> impl Iterator<Item = (PlanId, Position)> {
-        self.tasks.iter().flat_map(|tasks| tasks.related.held_back())
+        self.tasks.related.held_back()
     }
 }

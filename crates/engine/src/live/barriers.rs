@@ -15,7 +15,7 @@ use crate::ids::{Map, PathId, PlanId, Set, ViewId};
 use crate::probe::Reader;
 use crate::reach::ViewKey;
 
-/// The barriers of every plan. Only the writer changes them.
+/// The barriers of every plan.
 #[derive(Default)]
 pub struct AllBarriers {
     by_plan: BTreeMap<PlanId, Barriers>,

@@ -118,7 +118,7 @@ impl Deliveries {
     /// Wakes those who wait at a position, where barriers have been lifted.
     pub fn unblock(&mut self, worker: &mut Worker, position: Position) {
         for id in self.blocked.remove(&position).into_iter().flatten() {
-            worker.scheduler.wake(self.task(worker, id, Scale::Small));
+            worker.scheduler.wake(self.task(id, Scale::Small));
         }
     }
 
@@ -265,11 +265,8 @@ impl Deliveries {
     /// Has a subscription that is going live read its operator's state, once its task is woken.
     pub fn open(&mut self, shared: &Shared, worker: &mut Worker, id: SubscriptionId) {
         let span = Span { after: shared.frontier(), through: shared.frontier() };
-        let asker = Asker {
-            task: self.task(worker, id, Scale::Opening),
-            priority: Priority::Resume,
-            subscription: None,
-        };
+        let asker =
+            Asker { task: self.task(id, Scale::Opening), priority: Priority::Resume, subscription: None };
         if !planted!("window-opening-unindexed") {
             self.fences.widen(id, worker.reader(shared, id).expect("it is going live"));
         }
@@ -305,7 +302,7 @@ impl Deliveries {
 
     /// One that waits among many is queued again if it is given a row that fewer have. Whichever turn comes first delivers both.
     fn pending_of(&mut self, worker: &mut Worker, id: SubscriptionId, scale: Scale) -> &mut Pending {
-        let task = self.task(worker, id, scale);
+        let task = self.task(id, scale);
         let pending = self.pending.entry(id).or_insert_with(|| {
             worker.scheduler.wake(task);
             Pending { queued_at: Some(scale), ..Pending::default() }
@@ -321,8 +318,8 @@ impl Deliveries {
         Operator::of(shared.plans.get(self.plan))
     }
 
-    fn task(&self, worker: &Worker, subscription: SubscriptionId, scale: Scale) -> Task {
-        worker.task(self.plan, Job::Deliver { subscription, scale })
+    fn task(&self, subscription: SubscriptionId, scale: Scale) -> Task {
+        Task { plan: self.plan, job: Job::Deliver { subscription, scale } }
     }
 
     /// Takes a subscription as far as its first barrier, or as far as the budget goes.
@@ -335,7 +332,7 @@ impl Deliveries {
         budget: &mut Budget,
     ) {
         budget.charge(OVERHEAD);
-        let task = |scale| worker.task(self.plan, Job::Deliver { subscription: id, scale });
+        let task = |scale| Task { plan: self.plan, job: Job::Deliver { subscription: id, scale } };
         let (small, own) = (task(Scale::Small), task(scale));
         let (Some(pending), Some(reader)) = (self.pending.get_mut(&id), worker.reader(shared, id)) else {
             return;

@@ -1,48 +1,173 @@
-//! Live delivery as one worker's tasks see it: how a subscription joins it, and how far one has come.
+//! Where the two ends of live delivery meet. Pipelines post rows and raise barriers here, and subscriptions join it here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sv_model::Position;
 
 use super::barriers::AllBarriers;
 use super::deliveries::Deliveries;
+use super::tick_pages::TickPages;
 use crate::budget::Budget;
 use crate::ids::{PlanId, SubscriptionId};
 use crate::interface::Effect;
 use crate::loads::Asker;
 use crate::operator::{Operator, State};
 use crate::progress::Span;
-use crate::reach::{Reach, roots};
-use crate::scheduler::{Job, Scale};
+use crate::reach::{Reach, ViewKey, roots};
+use crate::routing::{Posts, Routed};
+use crate::scheduler::{Job, Scale, Task};
 use crate::shared::Shared;
 use crate::subscriptions::Subscription;
 use crate::worker::Worker;
 
-pub struct Live<'a> {
-    pub(super) by_plan: &'a mut BTreeMap<PlanId, Deliveries>,
-    pub(super) barriers: &'a AllBarriers,
+/// The expected size of a move is the average over about this many changed views.
+const VIEWS_AVERAGED: usize = 128;
+
+pub struct Live {
+    /// For the plans that have any in hand.
+    by_plan: BTreeMap<PlanId, Deliveries>,
+    pub(super) barriers: AllBarriers,
+    pub(super) tick_pages: TickPages,
+    /// The bytes of the latest moves, and the number of views that they were for.
+    moved: (usize, usize),
 }
 
-pub(super) fn position_of(
-    shared: &Shared,
-    worker: &Worker,
-    (by_plan, barriers): (&BTreeMap<PlanId, Deliveries>, &AllBarriers),
-    id: SubscriptionId,
-) -> Option<Position> {
-    let Subscription { plan, delivered, .. } = worker.subscriptions.get(id)?;
-    let barrier = barriers.of(*plan).holding_back(worker.reader(shared, id)?);
-    let held_back = barrier.into_iter().chain(by_plan.get(plan).and_then(|it| it.decided(id))).min();
-    Some(held_back.unwrap_or(shared.frontier()).max((*delivered)?))
-}
+impl Live {
+    pub fn new() -> Live {
+        let (by_plan, barriers, tick_pages) = Default::default();
+        Live { by_plan, barriers, tick_pages, moved: (0, VIEWS_AVERAGED / 8) }
+    }
 
-impl Live<'_> {
     fn of(&mut self, plan: PlanId) -> &mut Deliveries {
         self.by_plan.entry(plan).or_insert_with(|| Deliveries::new(plan))
     }
 
+    pub(super) fn deliveries(&self, plan: PlanId) -> Option<&Deliveries> {
+        self.by_plan.get(&plan)
+    }
+
     /// The position up to which a subscription has been given every event, or `None` if it is not live.
     pub fn position_of(&self, shared: &Shared, worker: &Worker, id: SubscriptionId) -> Option<Position> {
-        position_of(shared, worker, (self.by_plan, self.barriers), id)
+        let Subscription { plan, delivered, .. } = worker.subscriptions.get(id)?;
+        let barrier = self.barriers.of(*plan).holding_back(worker.reader(shared, id)?);
+        let held_back = barrier.into_iter().chain(self.deliveries(*plan).and_then(|it| it.decided(id))).min();
+        Some(held_back.unwrap_or(shared.frontier()).max((*delivered)?))
+    }
+
+    pub fn is_opening(&self, plan: PlanId, id: SubscriptionId) -> bool {
+        self.deliveries(plan).is_some_and(|it| it.is_opening(id))
+    }
+
+    /// The plans that have deliveries in hand, or a barrier.
+    pub fn busy_plans(&self) -> BTreeSet<PlanId> {
+        self.by_plan.keys().copied().chain(self.barriers.plans()).collect()
+    }
+
+    /// A position that all the plan's live subscriptions have reached, unless they are all at the frontier.
+    pub fn held_back(&self, plan: PlanId) -> Option<Position> {
+        let deciding = self.deliveries(plan).and_then(Deliveries::held_back);
+        deciding.into_iter().chain(self.barriers.of(plan).earliest()).min()
+    }
+
+    /// Forgets a subscription that has ended.
+    pub fn forget(&mut self, worker: &mut Worker, plan: PlanId, id: SubscriptionId) {
+        self.by_plan.get_mut(&plan).into_iter().for_each(|it| it.forget(worker, id));
+        State::take_live(worker, id);
+    }
+
+    /// Forgets a plan whose last subscription has ended.
+    pub fn close(&mut self, plan: PlanId) {
+        self.barriers.close(plan);
+        self.by_plan.remove(&plan);
+    }
+
+    pub(super) fn note_move(&mut self, bytes: usize, views: usize) {
+        let (bytes, views) = (self.moved.0 + bytes, self.moved.1 + views);
+        self.moved = (bytes / views * views.min(VIEWS_AVERAGED), views.min(VIEWS_AVERAGED));
+    }
+
+    /// The likely size of the rows that the barriers are waiting for.
+    pub fn expected_bytes(&self) -> usize {
+        self.barriers.count() * (self.moved.0 / self.moved.1)
+    }
+
+    /// Lets the views' readers go on from a position. All that they were waiting for must be posted in this step.
+    pub(super) fn lift<'v>(
+        &mut self,
+        worker: &mut Worker,
+        plan: PlanId,
+        views: impl IntoIterator<Item = &'v ViewKey>,
+        position: Position,
+    ) {
+        views.into_iter().for_each(|view| self.barriers.lift(plan, view, position));
+        self.by_plan.get_mut(&plan).into_iter().for_each(|it| it.unblock(worker, position));
+    }
+
+    /// It must be told of a span's changed views before the span's rows are posted.
+    pub(super) fn follow_views(&mut self, shared: &Shared, (plan, span): (PlanId, Span), views: &[ViewKey]) {
+        self.by_plan.get_mut(&plan).into_iter().for_each(|it| it.follow_views(shared, span, views));
+    }
+
+    /// Gives subscriptions the rows that a span's transactions moved, or cuts for them.
+    pub(super) fn post_moved(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        of: (PlanId, Span),
+        posts: Posts,
+    ) {
+        self.post(shared, worker, of, Routed { posts, by_key: Vec::new() }, true);
+    }
+
+    /// Gives them the rows that a span's transactions changed. The barriers for its moves must be up already.
+    pub(super) fn post_changed(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        of: (PlanId, Span),
+        routed: Routed,
+    ) {
+        self.post(shared, worker, of, routed, false);
+    }
+
+    fn post(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        (plan, span): (PlanId, Span),
+        routed: Routed,
+        is_bulk: bool,
+    ) {
+        if !(routed.posts.is_empty() && routed.by_key.is_empty()) {
+            let deliveries = self.by_plan.entry(plan).or_insert_with(|| Deliveries::new(plan));
+            deliveries.post(shared, worker, self.barriers.of(plan), (span, routed), is_bulk);
+        }
+    }
+
+    /// Ends live delivery for each of a plan's subscriptions that has yet to decide something from before a position.
+    pub(super) fn drop_older_than(
+        &mut self,
+        worker: &mut Worker,
+        plan: PlanId,
+        position: Position,
+        cause: &'static str,
+    ) {
+        self.by_plan.get_mut(&plan).into_iter().for_each(|it| it.drop_older_than(worker, position, cause));
+    }
+
+    /// Lets go of all the rows that are kept only because windows were spared them. Returns whether there were any.
+    pub(super) fn release_skipped(&mut self, shared: &Shared, worker: &mut Worker, plan: PlanId) -> bool {
+        self.by_plan
+            .get_mut(&plan)
+            .is_some_and(|it| it.release_skipped(shared, worker, self.barriers.of(plan)))
+    }
+
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, plan: PlanId) {
+        let Some(deliveries) = self.by_plan.get_mut(&plan) else { return };
+        deliveries.tick(shared, worker, self.barriers.of(plan));
+        if deliveries.is_idle() {
+            self.by_plan.remove(&plan);
+        }
     }
 
     pub fn deliver(
@@ -74,6 +199,7 @@ impl Live<'_> {
         }
     }
 
+    /// Ends a subscription's live delivery. Its clients catch up, which makes it live again.
     pub fn fall_behind(&mut self, worker: &mut Worker, id: SubscriptionId, cause: &'static str) {
         if let Some(&Subscription { plan, .. }) = worker.subscriptions.get(id) {
             self.of(plan).fall_behind(worker, id, cause);
@@ -101,7 +227,7 @@ impl Live<'_> {
 
     pub fn wake_openings(worker: &mut Worker, plan: PlanId, ids: impl IntoIterator<Item = SubscriptionId>) {
         for subscription in ids {
-            worker.scheduler.wake(worker.task(plan, Job::Deliver { subscription, scale: Scale::Opening }));
+            worker.scheduler.wake(Task { plan, job: Job::Deliver { subscription, scale: Scale::Opening } });
         }
     }
 

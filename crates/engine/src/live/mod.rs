@@ -9,8 +9,7 @@
 //! Changed rows are routed at once. While the upper branch waits for the store, the readers of the changed views
 //! wait behind [barriers], and everybody else goes on. Hydration is done in log order, since a view
 //! that is being loaded may be what connects a later change to its subscriptions. Reads of moved rows are
-//! independent of one another. Work that [stalls] is taken out of the others' way. All but the last step is the
-//! writer's, and the [workers] decide.
+//! independent of one another. Work that [stalls] is taken out of the others' way.
 
 mod barriers;
 mod deliveries;
@@ -20,7 +19,6 @@ mod quiet_views;
 mod stalls;
 mod tick_pages;
 mod twins;
-mod workers;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -31,10 +29,9 @@ use sv_model::{Batch, Position, Priority, planted};
 
 use self::deliveries::Deliveries;
 pub use self::joining::Live;
-pub use self::workers::Workers;
 use crate::budget::Budget;
 use crate::event::Candidate;
-use crate::ids::{MoveId, PlanId, Set, WorkerId};
+use crate::ids::{MoveId, PlanId, Set};
 use crate::loads::Asker;
 use crate::local_moves;
 use crate::meter::{HeldRows, Meter};
@@ -49,6 +46,7 @@ use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::summarised_span::route_joins;
 use crate::tuning::Tuning;
+use crate::worker::Worker;
 
 /// Transactions whose changed rows have been routed, but whose moved rows have not been located.
 struct Unlocated {
@@ -71,14 +69,10 @@ impl Unlocated {
         Unlocated { span, changes: meter.hold([]), views, to_hydrate, has_waited, loading_since }
     }
 
-    fn hold_back(
-        &mut self,
-        (workers, plan): (&mut Workers, PlanId),
-        views: impl IntoIterator<Item = ViewKey>,
-    ) {
+    fn hold_back(&mut self, (live, plan): (&mut Live, PlanId), views: impl IntoIterator<Item = ViewKey>) {
         for view in views {
             if self.views.insert(view.clone()) {
-                workers.raise(plan, &view, self.span.after);
+                live.barriers.raise(plan, &view, self.span.after);
             }
         }
     }
@@ -90,14 +84,6 @@ struct Uncommitted {
     views: BTreeSet<ViewKey>,
     /// Whether every subscription has fallen behind. None can be live again before the commit, so no more rows are kept.
     is_unwanted: bool,
-}
-
-/// The transactions that a batch has completed, as far as they concern one plan.
-pub struct Arrival {
-    span: Span,
-    changes: Vec<Arc<Candidate>>,
-    views: Vec<ViewKey>,
-    routed: Routed,
 }
 
 /// It exists only while the plan has work in hand.
@@ -142,54 +128,50 @@ impl Pipeline {
             && !self.uncommitted.is_unwanted)
     }
 
-    pub fn is_idle(&self, workers: &Workers) -> bool {
-        !self.is_waiting() && self.moves.is_empty() && workers.deliveries(self.plan).next().is_none()
+    pub fn is_idle(&self, live: &Live) -> bool {
+        !self.is_waiting() && self.moves.is_empty() && live.deliveries(self.plan).is_none()
     }
 
     /// Its memory, as if it shared nothing with other plans.
-    pub fn bytes(&self, workers: &Workers) -> usize {
-        self.meter.bytes() + self.batch_bytes() + self.unshared_bytes(workers)
+    pub fn bytes(&self, live: &Live) -> usize {
+        self.meter.bytes() + self.batch_bytes() + self.unshared_bytes(live)
     }
 
     pub fn batch_bytes(&self) -> usize {
         self.batches.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    pub fn unshared_bytes(&self, workers: &Workers) -> usize {
+    pub fn unshared_bytes(&self, live: &Live) -> usize {
         self.moves.values().map(|(_, rows)| rows.bytes()).sum::<usize>()
-            + workers.deliveries(self.plan).map(Deliveries::bytes).sum::<usize>()
+            + live.deliveries(self.plan).map_or(0, Deliveries::bytes)
     }
 
     fn asker(&self, job: Job) -> Asker {
-        let task = Task { worker: WorkerId::WRITER, plan: self.plan, job };
+        let task = Task { plan: self.plan, job };
         Asker { task, priority: Priority::Move, subscription: None }
     }
 
-    /// Takes in a batch that the views have already applied, with the rows and the views that it changed. Several plans
-    /// can do this at once. Each must then [follow](Pipeline::follow) the batch.
-    pub fn route(
+    /// Takes in a batch that the views have already applied, with the rows and the views that it changed.
+    pub fn follow(
         &mut self,
         shared: &Shared,
-        batch: &Batch,
-        changes: Vec<Arc<Candidate>>,
-        views: Vec<ViewKey>,
-    ) -> Arrival {
+        worker: &mut Worker,
+        live: &mut Live,
+        batch: &Arc<Batch>,
+        (changes, views): (Vec<Arc<Candidate>>, Vec<ViewKey>),
+    ) {
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
-        let (changes, views) = self.commit(shared, span, changes, views);
-        Arrival { span, routed: self.route_changed(shared, &changes), changes, views }
-    }
-
-    pub fn follow(&mut self, shared: &Shared, workers: &mut Workers, batch: &Arc<Batch>, arrival: Arrival) {
-        let Arrival { span, changes, mut views, routed } = arrival;
-        workers.follow_views(shared, (self.plan, span), &views);
+        let (changes, mut views) = self.commit(shared, span, changes, views);
+        let routed = self.route_changed(shared, &changes);
+        live.follow_views(shared, (self.plan, span), &views);
         let (router, is_awaiting) =
-            (shared.router(self.plan), |id| workers.awaiting(id, span.through).is_some());
+            (shared.router(self.plan), |id| worker.subscriptions.awaiting(id, span.through).is_some());
         views.retain(|view @ (path, key)| {
             !names_only_empty_groups(router, &shared.empty, view, span)
                 && router.any_reader((*path, key), is_awaiting)
         });
         if self.unlocated.is_empty() && views.is_empty() {
-            return workers.post_changed(shared, (self.plan, span), routed, &self.meter);
+            return live.post_changed(shared, worker, (self.plan, span), routed);
         }
         let is_first = self.unlocated.is_empty();
         if self.unlocated.len() < 2 {
@@ -197,11 +179,11 @@ impl Pipeline {
         }
         let last = self.unlocated.back_mut().expect("there is one");
         last.span.through = span.through;
-        last.hold_back((workers, self.plan), views);
-        workers.post_changed(shared, (self.plan, span), routed, &self.meter);
+        last.hold_back((live, self.plan), views);
+        live.post_changed(shared, worker, (self.plan, span), routed);
         self.unlocated.back_mut().expect("there is one").changes.extend(changes);
         if is_first {
-            self.locate(shared, workers, &mut Budget::unlimited());
+            self.locate(shared, worker, live, &mut Budget::unlimited());
         }
         if !self.unlocated.is_empty() && shared.plans.get(self.plan).sifts_through_views() {
             self.batches.push_back((batch.clone(), batch.bytes()));
@@ -237,39 +219,42 @@ impl Pipeline {
     }
 
     fn route_changed(&self, shared: &Shared, changes: &[Arc<Candidate>]) -> Routed {
-        let many = match Operator::of(shared.plans.get(self.plan)).order() {
-            // Each worker makes an index of its own.
-            Some(_) => Some(shared.tuning.indexed_windows.get().saturating_mul(shared.tuning.workers)),
-            None => (shared.tuning.workers > 1).then_some(shared.tuning.parallel_posts.get().max(1)),
-        };
+        let many =
+            Operator::of(shared.plans.get(self.plan)).order().map(|_| shared.tuning.indexed_windows.get());
         shared.router(self.plan).route_to_shared_keys(changes, many, &self.meter)
     }
 
     /// Has views hydrated in log order, and holds back their readers until they are. A subscription can thus go
     /// live under a view that gains values faster than a single client could load the views behind them.
-    pub fn hydrate_later(&mut self, shared: &Shared, workers: &mut Workers, views: Vec<ViewKey>) {
+    pub fn hydrate_later(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        live: &mut Live,
+        views: Vec<ViewKey>,
+    ) {
         if self.unlocated.len() < 2 {
             self.unlocated.push_back(Unlocated::new(
                 Span { after: shared.frontier(), through: shared.frontier() },
                 true,
                 &self.meter,
             ));
-            workers.writer.scheduler.wake(self.asker(Job::Locate).task);
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
         let last = self.unlocated.back_mut().expect("there is one");
-        last.hold_back((workers, self.plan), views.iter().cloned());
+        last.hold_back((live, self.plan), views.iter().cloned());
         last.to_hydrate.extend(views);
     }
 
     /// Takes the unlocated spans as far as they can go, which is to the start of their reads.
-    pub fn locate(&mut self, shared: &Shared, workers: &mut Workers, budget: &mut Budget) {
-        while let Some(reach) = self.hydrate_first(shared, workers, budget) {
+    pub fn locate(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live, budget: &mut Budget) {
+        while let Some(reach) = self.hydrate_first(shared, worker, live, budget) {
             let mut first = self.unlocated.pop_front().expect("it was just hydrated");
             if first.has_waited {
-                self.look_again(shared, workers, &mut first, &reach);
+                self.look_again(shared, worker, live, &mut first, &reach);
             }
-            self.start_moves(shared, workers, &first, budget);
-            workers.lift(self.plan, &first.views, first.span.after);
+            self.start_moves(shared, worker, live, &first, budget);
+            live.lift(worker, self.plan, &first.views, first.span.after);
             let is_needed =
                 |batch: &Batch| !self.unlocated.is_empty() && batch.to.position > first.span.through;
             while self.batches.pop_front_if(|(batch, _)| !is_needed(batch)).is_some() {}
@@ -280,12 +265,13 @@ impl Pipeline {
     fn hydrate_first(
         &mut self,
         shared: &Shared,
-        workers: &mut Workers,
+        worker: &mut Worker,
+        live: &mut Live,
         budget: &mut Budget,
     ) -> Option<Reach> {
         let (asker, first) = (self.asker(Job::Locate), self.unlocated.front_mut()?);
         // It keeps its batches until the end of a large transaction, whose first parts were sifted without them.
-        if first.has_waited && workers.writer.park_until_commit(shared, asker.task) {
+        if first.has_waited && worker.park_until_commit(shared, asker.task) {
             return None;
         }
         let (plan, mut roots) = (shared.plans.get(self.plan), first.to_hydrate.clone());
@@ -319,18 +305,25 @@ impl Pipeline {
             return Some(reach);
         }
         first.has_waited = true;
-        if reach.missing.is_empty() || workers.writer.park_until_commit(shared, asker.task) {
+        if reach.missing.is_empty() || worker.park_until_commit(shared, asker.task) {
             return None;
-        } else if self.go_on_without(shared, workers, &reach.missing) {
-            return self.hydrate_first(shared, workers, budget);
+        } else if self.go_on_without(shared, worker, live, &reach.missing) {
+            return self.hydrate_first(shared, worker, live, budget);
         }
-        workers.writer.load(asker, reach);
+        worker.load(asker, reach);
         None
     }
 
     /// Accounts for views that were not hydrated when the span arrived: their own changes have no barriers yet, and
     /// rows that are routed through them were sifted out.
-    fn look_again(&mut self, shared: &Shared, workers: &mut Workers, first: &mut Unlocated, reach: &Reach) {
+    fn look_again(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        live: &mut Live,
+        first: &mut Unlocated,
+        reach: &Reach,
+    ) {
         let plan = shared.plans.get(self.plan);
         if let Some(next) = self.unlocated.front_mut() {
             // The readers of the new views must go on waiting, for the next span has the same gaps.
@@ -340,12 +333,12 @@ impl Pipeline {
                     && view.is_some_and(|it| it.changed_in(first.span))
             };
             next.hold_back(
-                (workers, self.plan),
+                (live, self.plan),
                 first.views.iter().filter(led_to_views).chain(&first.to_hydrate).cloned(),
             );
-            next.hold_back((workers, self.plan), reach.changed_in(&shared.views, next.span));
+            next.hold_back((live, self.plan), reach.changed_in(&shared.views, next.span));
         }
-        first.hold_back((workers, self.plan), reach.changed_in(&shared.views, first.span));
+        first.hold_back((live, self.plan), reach.changed_in(&shared.views, first.span));
         let transactions = self.batches.iter().flat_map(|(batch, _)| &batch.transactions);
         let transactions = transactions.filter(|transaction| first.span.contains(transaction.position));
         let (of, changes): (Vec<_>, Vec<_>) =
@@ -361,18 +354,19 @@ impl Pipeline {
             first.changes.extend(sifted);
         }
         let routed = self.route_changed(shared, &first.changes);
-        workers.post_changed(shared, (self.plan, first.span), routed, &self.meter);
+        live.post_changed(shared, worker, (self.plan, first.span), routed);
     }
 
     fn start_moves(
         &mut self,
         shared: &Shared,
-        workers: &mut Workers,
+        worker: &mut Worker,
+        live: &mut Live,
         Unlocated { span, changes, views, .. }: &Unlocated,
         budget: &mut Budget,
     ) {
         let (router, span) = (shared.router(self.plan), *span);
-        let params = |id, position| workers.awaiting(id, position);
+        let params = |id, position| worker.subscriptions.awaiting(id, position);
         let locator = Locator {
             router,
             empty: &shared.empty,
@@ -403,80 +397,106 @@ impl Pipeline {
             let limit_bytes = shared.tuning.limits.buffer_bytes;
             let mut rows = MovedRows::new(router, ends, own, (changes, writes.clone()), (limit_bytes, false));
             rows.probe_first(shared, self.plan);
-            rows.views().iter().for_each(|view| workers.raise(self.plan, view, span.after));
+            rows.views().iter().for_each(|view| live.barriers.raise(self.plan, view, span.after));
             started.push(self.moves.insert((span, rows)));
         }
-        workers.writer.counters.locating_work += spent.used_of(0) as u64;
-        workers.writer.counters.moves_read += started.len() as u64;
-        of_filters.into_iter().for_each(|(id, _)| workers.fall_behind(id, "filter_failed"));
+        worker.counters.locating_work += spent.used_of(0) as u64;
+        worker.counters.moves_read += started.len() as u64;
+        of_filters.into_iter().for_each(|(id, _)| live.fall_behind(worker, id, "filter_failed"));
         for (id, _) in unlisted.take_for_pages(shared.plans.get(self.plan)) {
-            workers.fall_behind(id, "too_many_groups");
+            live.fall_behind(worker, id, "too_many_groups");
         }
         posts.extend(unlisted.into_cuts(span.through).into_iter().chain(joins));
-        workers.post_moved(shared, (self.plan, span), posts, &self.meter);
-        started.into_iter().for_each(|id| self.run_move(shared, workers, id, budget));
+        live.post_moved(shared, worker, (self.plan, span), posts);
+        started.into_iter().for_each(|id| self.run_move(shared, worker, live, id, budget));
     }
 
     /// Takes in a move's page, if one has come, and then reads the next or routes the rows.
-    pub fn run_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId, budget: &mut Budget) {
+    pub fn run_move(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        live: &mut Live,
+        id: MoveId,
+        budget: &mut Budget,
+    ) {
         let asker = self.asker(Job::Move(id));
-        if !self.moves.contains_key(id) || workers.writer.reads.is_reading(asker.task) {
+        if !self.moves.contains_key(id) || worker.reads.is_reading(asker.task) {
             return;
         }
-        if let Some(Answer { asked, page }) = workers.writer.reads.take(asker.task) {
+        if let Some(Answer { asked, page }) = worker.reads.take(asker.task) {
             self.locked.remove(&id);
-            workers.tick_pages.leave(asker.task, &mut workers.writer.scheduler);
+            live.tick_pages.leave(asker.task, &mut worker.scheduler);
             let (router, reads) = (shared.router(self.plan), self.moves.values().map(|(_, rows)| rows));
             let overlap = self.moves[id].1.overlap(router, reads, (&asked, &page));
             self.moves[id].1.take_live_page((router, overlap), &asked, page, budget);
         }
         let (span, rows) = &self.moves[id];
         if *rows.end() != Progress::Through(span.through) {
-            self.abandon_move(shared, workers, id, "out_of_memory");
+            self.abandon_move(shared, worker, live, id, "out_of_memory");
         } else if rows.is_too_much_to_route() {
-            self.abandon_move(shared, workers, id, "too_slow");
+            self.abandon_move(shared, worker, live, id, "too_slow");
         } else if !rows.scan().is_finished()
             && rows.is_of_ticks()
-            && !workers.tick_pages.admit(asker.task, &shared.tuning)
+            && !live.tick_pages.admit(asker.task, &shared.tuning)
         {
             // It is woken when it has a place.
-        } else if !workers.writer.read_next(shared, asker, rows.scan()) {
-            let (span, rows) = self.end_move(shared, workers, id);
+        } else if !worker.read_next(shared, asker, rows.scan()) {
+            let (span, rows) = self.end_move(shared, worker, live, id);
             let views = rows.views();
-            workers.note_move(rows.bytes(), views.len());
+            live.note_move(rows.bytes(), views.len());
             let posts = rows.route(shared.router(self.plan), &self.meter);
             budget.charge(2 * posts.len());
-            workers.lift(self.plan, &views, span.after);
-            workers.post_moved(shared, (self.plan, span), posts, &self.meter);
+            live.lift(worker, self.plan, &views, span.after);
+            live.post_moved(shared, worker, (self.plan, span), posts);
         }
     }
 
-    fn give_up_place(&self, workers: &mut Workers, id: MoveId) {
-        workers.tick_pages.leave(self.asker(Job::Move(id)).task, &mut workers.writer.scheduler);
+    fn give_up_place(&self, worker: &mut Worker, live: &mut Live, id: MoveId) {
+        live.tick_pages.leave(self.asker(Job::Move(id)).task, &mut worker.scheduler);
     }
 
-    fn end_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId) -> (Span, MovedRows) {
+    fn end_move(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        live: &mut Live,
+        id: MoveId,
+    ) -> (Span, MovedRows) {
         if std::mem::take(&mut self.awaits_move) || self.moves.len() >= shared.tuning.concurrent_moves.get() {
-            workers.writer.scheduler.wake(self.asker(Job::Locate).task);
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
-        workers.writer.cancel_read(self.asker(Job::Move(id)).task);
-        self.give_up_place(workers, id);
+        worker.cancel_read(self.asker(Job::Move(id)).task);
+        self.give_up_place(worker, live, id);
         self.locked.remove(&id);
         self.moves.remove(id).expect("the move is under way")
     }
 
     /// Gives up on a move. The readers of its views will get its rows by catching up, a page at a time.
-    pub fn abandon_move(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId, cause: &'static str) {
-        let (span, rows) = self.end_move(shared, workers, id);
+    pub fn abandon_move(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        live: &mut Live,
+        id: MoveId,
+        cause: &'static str,
+    ) {
+        let (span, rows) = self.end_move(shared, worker, live, id);
         if planted!("abandoned-move-unnoticed") {
-            workers.lift(self.plan, &rows.views(), span.after);
+            live.lift(worker, self.plan, &rows.views(), span.after);
             return;
         }
-        self.fall_behind(shared, workers, &rows.views(), span, cause);
+        self.fall_behind(shared, worker, live, &rows.views(), span, cause);
     }
 
     /// Gives up on both unlocated spans, since the second depends on the first.
-    pub fn abandon_unlocated(&mut self, shared: &Shared, workers: &mut Workers, cause: &'static str) {
+    pub fn abandon_unlocated(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        live: &mut Live,
+        cause: &'static str,
+    ) {
         self.batches.clear();
         for Unlocated { span, views, .. } in std::mem::take(&mut self.unlocated) {
             // A subscription that has gone live since the span ended may be waiting for `to_hydrate`.
@@ -493,68 +513,70 @@ impl Pipeline {
     fn fall_behind(
         &mut self,
         shared: &Shared,
-        workers: &mut Workers,
+        worker: &mut Worker,
+        live: &mut Live,
         views: &[ViewKey],
         span: Span,
         cause: &'static str,
     ) {
         for id in shared.router(self.plan).all_readers(views) {
-            if workers.awaiting(id, span.through).is_some() {
-                workers.fall_behind(id, cause);
+            if worker.subscriptions.awaiting(id, span.through).is_some() {
+                live.fall_behind(worker, id, cause);
             }
         }
-        workers.lift(self.plan, views, span.after);
+        live.lift(worker, self.plan, views, span.after);
     }
 
     /// Gives up on all the work that needs the views as they were before a position.
     pub fn abandon_before(
         &mut self,
         shared: &Shared,
-        workers: &mut Workers,
+        worker: &mut Worker,
+        live: &mut Live,
         position: Position,
         cause: &'static str,
     ) {
         let old: Vec<_> =
             self.moves.iter().filter(|(_, (span, _))| span.after < position).map(|(id, _)| id).collect();
-        old.into_iter().for_each(|id| self.abandon_move(shared, workers, id, cause));
+        old.into_iter().for_each(|id| self.abandon_move(shared, worker, live, id, cause));
         if self.unlocated.front().is_some_and(|first| first.span.after < position) {
-            self.abandon_unlocated(shared, workers, cause);
+            self.abandon_unlocated(shared, worker, live, cause);
         }
-        workers.drop_older_than(self.plan, position, cause);
+        live.drop_older_than(worker, self.plan, position, cause);
     }
 
     /// Frees memory by giving up on the largest thing in hand. Whoever was waiting for it must catch up.
-    pub fn shed(&mut self, shared: &Shared, workers: &mut Workers) {
+    pub fn shed(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live) {
         const CAUSE: &str = "out_of_memory";
-        if workers.release_skipped(shared, self.plan) {
+        if live.release_skipped(shared, worker, self.plan) {
             return;
         }
         let largest = self.moves.iter().map(|(id, (_, rows))| (rows.bytes(), id)).max();
-        let quarter = self.bytes(workers) / 4;
+        let quarter = self.bytes(live) / 4;
         if self.uncommitted.changes.bytes() > quarter {
             let changes = self.uncommitted.changes.take();
             // Routing can miss those who are waiting for views.
-            self.abandon_unlocated(shared, workers, CAUSE);
+            self.abandon_unlocated(shared, worker, live, CAUSE);
             let posts = shared.router(self.plan).route(&changes, None, &self.meter);
             let mut behind = Set::default();
             for (id, _) in posts {
-                workers.fall_behind(id, CAUSE);
-                behind.extend(workers.subscription(id).map(|_| id));
+                live.fall_behind(worker, id, CAUSE);
+                behind.extend(worker.subscriptions.get(id).map(|_| id));
             }
             self.uncommitted.is_unwanted =
                 !shared.mark.is_whole() && behind.len() == shared.plans.subscriptions_of(self.plan);
         } else if let Some((_, id)) = largest.filter(|(bytes, _)| *bytes > quarter) {
-            self.abandon_move(shared, workers, id, CAUSE);
+            self.abandon_move(shared, worker, live, id, CAUSE);
         } else {
-            self.shed_older_half(shared, workers, CAUSE);
+            self.shed_older_half(shared, worker, live, CAUSE);
         }
     }
 
     /// Cancels its reads, when the plan's last subscription has ended.
-    pub fn close(self, workers: &mut Workers) {
+    pub fn close(self, worker: &mut Worker, live: &mut Live) {
         for id in self.moves.keys() {
-            workers.writer.cancel_read(self.asker(Job::Move(id)).task);
-            self.give_up_place(workers, id);
+            worker.cancel_read(self.asker(Job::Move(id)).task);
+            self.give_up_place(worker, live, id);
         }
     }
 }

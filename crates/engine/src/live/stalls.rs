@@ -6,13 +6,14 @@
 
 use sv_model::Position;
 
-use super::{Deliveries, Pipeline, Unlocated, Workers};
+use super::{Deliveries, Live, Pipeline, Unlocated};
 use crate::ids::{MoveId, Set};
 use crate::interface::Effect;
 use crate::reach::ViewKey;
 use crate::requests::Leaving;
 use crate::scheduler::Job;
 use crate::shared::Shared;
+use crate::worker::Worker;
 
 impl Unlocated {
     /// Those who have been given everything up to this position need nothing from the span.
@@ -24,25 +25,22 @@ impl Unlocated {
 
 impl Pipeline {
     /// It is called at each tick.
-    pub fn look_for_stalls(&mut self, shared: &Shared, workers: &mut Workers) {
+    pub fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live) {
         // Now and then a read queues for the lock in Postgres, and takes seconds to fail.
-        if self
-            .lock_met
-            .is_some_and(|then| !shared.tuning.lock_memory.is_reached_by(workers.writer.now - then))
-        {
+        if self.lock_met.is_some_and(|then| !shared.tuning.lock_memory.is_reached_by(worker.now - then)) {
             for id in Vec::from_iter(self.moves.keys()) {
-                let read = workers.writer.reads.of(self.asker(Job::Move(id)).task);
+                let read = worker.reads.of(self.asker(Job::Move(id)).task);
                 if read.is_some_and(|read| {
-                    shared.tuning.longest_shared_read.is_exceeded_by(workers.writer.now - read.began)
+                    shared.tuning.longest_shared_read.is_exceeded_by(worker.now - read.began)
                 }) {
-                    self.divide(shared, workers, id);
+                    self.divide(shared, worker, live, id);
                 }
             }
         }
         // A span that waits for several loads is woken only by the last, but can go on from those that have ended.
         let is_loading = self.unlocated.front().is_some_and(|first| first.loading_since.is_some());
         if is_loading && shared.mark.is_whole() {
-            workers.writer.scheduler.wake(self.asker(Job::Locate).task);
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
     }
 
@@ -51,75 +49,81 @@ impl Pipeline {
     pub(super) fn go_on_without(
         &mut self,
         shared: &Shared,
-        workers: &mut Workers,
+        worker: &mut Worker,
+        live: &mut Live,
         missing: &[ViewKey],
     ) -> bool {
         let first = self.unlocated.front_mut().expect("it is being hydrated");
         let (until, router) = (first.needed_until(), shared.router(self.plan));
         let (since, longest) = (*first.loading_since.get_or_insert(shared.tick), &shared.tuning.longest_load);
         let is_overdue = longest.count(shared.tick >= since + longest.ticks());
-        let is_read = |workers: &Workers, (path, key): &ViewKey| {
-            let is_awaiting = |id| workers.awaiting(id, until).is_some();
+        let is_read = |worker: &Worker, (path, key): &ViewKey| {
+            let is_awaiting = |id| worker.subscriptions.awaiting(id, until).is_some();
             shared.router(self.plan).any_reader((*path, key), is_awaiting)
         };
-        if missing.iter().any(|view| is_read(workers, view)) {
+        if missing.iter().any(|view| is_read(worker, view)) {
             if !is_overdue {
                 return false;
             }
             let mut waiting = router.all_readers(missing);
-            waiting.retain(|id| workers.awaiting(*id, until).is_some());
+            waiting.retain(|id| worker.subscriptions.awaiting(*id, until).is_some());
             let known = Set::from_iter(waiting.iter().copied());
-            let is_other = |id| !known.contains(&id) && workers.awaiting(id, Position(u64::MAX)).is_some();
+            let is_other =
+                |id| !known.contains(&id) && worker.subscriptions.awaiting(id, Position(u64::MAX)).is_some();
             let mut held_back = self.unlocated.iter().flat_map(|it| &it.views);
             if !held_back.any(|(path, key)| router.any_reader((*path, key), is_other)) {
                 return false;
             }
-            waiting.into_iter().for_each(|id| workers.fall_behind(id, "too_slow"));
+            waiting.into_iter().for_each(|id| live.fall_behind(worker, id, "too_slow"));
         }
         let first = self.unlocated.front_mut().expect("it is being hydrated");
-        let unread = Vec::from_iter(first.views.extract_if(.., |view| !is_read(workers, view)));
+        let unread = Vec::from_iter(first.views.extract_if(.., |view| !is_read(worker, view)));
         first.to_hydrate.retain(|view| first.views.contains(view));
-        workers.lift(self.plan, &unread, first.span.after);
-        workers.writer.leave_loads(self.asker(Job::Locate).task, Leaving::ForGood);
+        live.lift(worker, self.plan, &unread, first.span.after);
+        worker.leave_loads(self.asker(Job::Locate).task, Leaving::ForGood);
         !unread.is_empty()
     }
 
     /// Gives up on the older half of the log that it has in hand. That is what takes the memory, and those who are
     /// keeping up need none of it.
-    pub(super) fn shed_older_half(&mut self, shared: &Shared, workers: &mut Workers, cause: &'static str) {
+    pub(super) fn shed_older_half(
+        &mut self,
+        shared: &Shared,
+        worker: &mut Worker,
+        live: &mut Live,
+        cause: &'static str,
+    ) {
         let spans = self.moves.values().map(|(span, _)| span).chain(self.unlocated.iter().map(|it| &it.span));
-        let oldest = spans
-            .map(|span| span.after)
-            .chain(workers.deliveries(self.plan).filter_map(Deliveries::oldest))
-            .min();
+        let oldest =
+            spans.map(|span| span.after).chain(live.deliveries(self.plan).and_then(Deliveries::oldest)).min();
         let middle = oldest.map_or(u64::MAX, |oldest| oldest.0.midpoint(shared.frontier().0) + 1);
-        let first_effect = workers.writer.effects.len();
-        self.abandon_before(shared, workers, Position(middle), cause);
+        let first_effect = worker.effects.len();
+        self.abandon_before(shared, worker, live, Position(middle), cause);
         // They may be thousands, and their reads must not take the turns of those who are still live.
-        for effect in first_effect..workers.writer.effects.len() {
-            if let Effect::FellBehind { subscription, .. } = workers.writer.effects[effect] {
-                workers.subscription_mut(subscription).expect("it has just fallen behind").began =
+        for effect in first_effect..worker.effects.len() {
+            if let Effect::FellBehind { subscription, .. } = worker.effects[effect] {
+                worker.subscriptions.get_mut(subscription).expect("it has just fallen behind").began =
                     shared.frontier();
             }
         }
     }
 
     /// A move's read has failed on a locked table. Unless this cancels the read, it is to be tried again as it is.
-    pub fn meet_lock(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId) {
-        self.lock_met = Some(workers.writer.now);
-        self.give_up_place(workers, id);
-        if self.divide(shared, workers, id) {
+    pub fn meet_lock(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live, id: MoveId) {
+        self.lock_met = Some(worker.now);
+        self.give_up_place(worker, live, id);
+        if self.divide(shared, worker, live, id) {
             return;
         }
         if !self.locked.contains(&id) && shared.tuning.locked_moves.is_reached_by(self.locked.len()) {
-            self.abandon_move(shared, workers, id, "read_failed");
+            self.abandon_move(shared, worker, live, id, "read_failed");
         } else if self.locked.insert(id) && std::mem::take(&mut self.awaits_move) {
-            workers.writer.scheduler.wake(self.asker(Job::Locate).task);
+            worker.scheduler.wake(self.asker(Job::Locate).task);
         }
     }
 
     /// Divides a move whose read is under way, unless it is for the readers of the same views.
-    fn divide(&mut self, shared: &Shared, workers: &mut Workers, id: MoveId) -> bool {
+    fn divide(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live, id: MoveId) -> bool {
         let mut parts = vec![id];
         for _ in 0..shared.tuning.parts_at_a_lock.get().ilog2() {
             for id in parts.clone() {
@@ -129,8 +133,8 @@ impl Pipeline {
             }
         }
         if parts.len() > 1 {
-            workers.writer.cancel_read(self.asker(Job::Move(id)).task);
-            parts.iter().for_each(|id| workers.writer.scheduler.wake(self.asker(Job::Move(*id)).task));
+            worker.cancel_read(self.asker(Job::Move(id)).task);
+            parts.iter().for_each(|id| worker.scheduler.wake(self.asker(Job::Move(*id)).task));
         }
         parts.len() > 1
     }

@@ -241,11 +241,11 @@ impl Windows {
         }
     }
 
-    pub fn tick(&mut self, tick: u64) {
+    pub fn tick(&mut self, tick: u64, bound: usize) {
         self.pages.age();
         let is_due = tick.is_multiple_of(self.tuning.between_pages.ticks());
         self.tuning.between_pages.count(is_due && !self.between_pages[1].is_empty());
-        if is_due || self.bytes() > self.tuning.limits.window_bytes {
+        if is_due || self.bytes() > bound {
             self.between_pages = [Map::default(), std::mem::take(&mut self.between_pages[0])];
         }
         for cache in self.plans.values_mut() {
@@ -257,12 +257,12 @@ impl Windows {
                 (cache.kept, cache.added) = (cache.rows.iter().count(), 0);
             }
         }
-        self.fit_in_memory(tick);
+        self.fit_in_memory(tick, bound);
     }
 
     /// Trims the margins, a share of them in each tick, until they fit. They grow again once there is room.
-    fn fit_in_memory(&mut self, tick: u64) {
-        let (bytes, bound) = (self.bytes(), self.tuning.limits.window_bytes);
+    fn fit_in_memory(&mut self, tick: u64, bound: usize) {
+        let bytes = self.bytes();
         if self.to_trim.is_empty() && bytes > bound && self.depth > 0 {
             let is_for_all = self.quiet_depth <= self.depth.min(self.greatest_depth) / QUIET_SHARE;
             self.quiet_depth = self.quiet_depth.min(self.depth).min(self.greatest_depth) / 2;

@@ -10,7 +10,7 @@ use sv_model::{ArrangementId, EvalError, Group, Key, OrderedRange, Page, Positio
 use sv_query::Filter;
 
 use super::margin::SortedRow;
-use crate::ids::{FamilyId, Map, PageId, PlanId, WorkerId};
+use crate::ids::{FamilyId, Map, PageId, PlanId};
 use crate::interface::ReadRequest;
 use crate::listing::Listing;
 use crate::meter::{Charge, Meter};
@@ -149,9 +149,9 @@ impl Pages {
         waiters
     }
 
-    pub fn reads_of(&self, worker: WorkerId, plan: PlanId) -> Vec<Task> {
+    pub fn reads_of(&self, plan: PlanId) -> Vec<Task> {
         let reads = self.reads.iter().filter(|(_, read)| read.request.plan == plan);
-        reads.map(|(id, _)| Task { worker, plan, job: Job::Page(id) }).collect()
+        reads.map(|(id, _)| Task { plan, job: Job::Page(id) }).collect()
     }
 
     /// Forgets the pages that nobody has asked for since the last call.

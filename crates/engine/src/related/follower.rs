@@ -31,6 +31,7 @@ use crate::probe::Reader;
 use crate::progress::{Progress, Span};
 use crate::scan::grown;
 use crate::tuning::Tuning;
+use crate::usage::Part;
 use crate::views::Views;
 
 /// An opening takes the query's rows so many at a time. That decides the order of a first sync, so all nodes must agree.
@@ -580,7 +581,7 @@ impl Follower {
             };
             (difference, (is_shared && verdict.is_ok()).then(worked))
         });
-        if let Err(reason) = verdict.and_then(|()| self.check_room(plan, &common.parties)) {
+        if let Err(reason) = verdict.and_then(|()| self.check_room(reader.views, &common.parties)) {
             // It may take the transaction again as a private follower.
             self.events.truncate(own_end - cause.outer.len());
             return Err(reason);
@@ -599,12 +600,13 @@ impl Follower {
         self.opening.is_none() && tuning.spare_watches.is_exceeded_by(parties.needs(self.id).spare_watches())
     }
 
-    fn check_room(&self, SharedPlan { tuning, .. }: &SharedPlan, parties: &Parties) -> Result<(), Reason> {
+    fn check_room(&self, views: &Views, parties: &Parties) -> Result<(), Reason> {
         // A live follower's are counted already. It must fit whenever a request does, or clients would catch up for ever.
         let watches = if self.is_live() { 0 } else { parties.needs(self.id).size() };
+        let limit_bytes = views.others.leaves(Part::Watches, views.tuning.limits.view_bytes);
         let has_room = match self.opening {
-            Some(_) => parties.index().has_room_for(watches, tuning),
-            None => !parties.index().is_overfull(watches, tuning),
+            Some(_) => parties.index().has_room_for(watches, limit_bytes),
+            None => !parties.index().is_overfull(watches, limit_bytes),
         };
         if has_room { Ok(()) } else { Err(Reason::NoRoomForViews) }
     }

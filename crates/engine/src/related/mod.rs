@@ -97,7 +97,7 @@ impl Followers {
         {
             follower.reopen(private, &mut self.common.parties);
         }
-        let task = worker.task(subscription.plan, Job::Related(id, follower.priority()));
+        let task = Task { plan: subscription.plan, job: Job::Related(id, follower.priority()) };
         if follower.is_live() {
             self.stop_delivering(worker, of);
             self.live.insert(of, id);
@@ -157,7 +157,7 @@ impl Followers {
     }
 
     /// Takes one of the engine's effects about a query's own rows.
-    pub fn take(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live<'_>, effect: Effect) {
+    pub fn take(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live, effect: Effect) {
         let id = match effect {
             Effect::FellBehind { subscription, .. } => {
                 self.stop_delivering(worker, subscription);
@@ -192,7 +192,7 @@ impl Followers {
     pub fn follow(
         &mut self,
         shared: &Shared,
-        (worker, live): (&mut Worker, &Live<'_>),
+        (worker, live): (&mut Worker, &Live),
         (batch, span): (&Batch, Span),
         changed: &[ViewId],
     ) {
@@ -282,7 +282,7 @@ impl Followers {
     pub fn run(
         &mut self,
         shared: &Shared,
-        (worker, live): (&mut Worker, &mut Live<'_>),
+        (worker, live): (&mut Worker, &mut Live),
         id: RequestId,
         budget: &mut Budget,
     ) {
@@ -338,7 +338,7 @@ impl Followers {
     }
 
     /// Takes a failure to find the related rows. If hidden rows may have caused it, a [private] follower tries again.
-    pub fn retry_or_fail(&mut self, worker: &mut Worker, live: &mut Live<'_>, id: RequestId, reason: Reason) {
+    pub fn retry_or_fail(&mut self, worker: &mut Worker, live: &mut Live, id: RequestId, reason: Reason) {
         let Some(Entry { follower, task, .. }) = self.entries.get_mut(&id).map(Box::as_mut) else { return };
         let may_be_of_hidden_rows = matches!(
             reason,
@@ -357,7 +357,7 @@ impl Followers {
     }
 
     /// Ends the reads of a plan whose last subscription has ended. Its other followers find that out in their next turn.
-    pub fn close(&mut self, worker: &mut Worker, live: &mut Live<'_>, plan: PlanId) {
+    pub fn close(&mut self, worker: &mut Worker, live: &mut Live, plan: PlanId) {
         let tasks = worker.reads.iter().map(|read| read.task).filter(|task| task.plan == plan);
         for task in Vec::from_iter(tasks) {
             if let Job::Related(id, _) = task.job {
@@ -366,7 +366,7 @@ impl Followers {
         }
     }
 
-    fn fail(&mut self, worker: &mut Worker, live: &mut Live<'_>, id: RequestId, reason: Reason) {
+    fn fail(&mut self, worker: &mut Worker, live: &mut Live, id: RequestId, reason: Reason) {
         match self.remove(worker, id) {
             Some(follower) if follower.is_live() => {
                 live.fall_behind(worker, follower.subscription, reason.cause())
@@ -377,7 +377,7 @@ impl Followers {
     }
 
     /// Gives up on the live followers that have waited for a lease, and keeps the views that the others need.
-    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live<'_>) {
+    pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live) {
         (self.pinned, self.common.candidates, self.common.last_events) = Default::default();
         self.common.parties.tick();
         self.common.sorted.tick(&shared.views);
@@ -429,6 +429,10 @@ impl Followers {
     /// Where the followers that have opened are held. A plan may come several times.
     pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
         self.held.keys().copied()
+    }
+
+    pub fn watch_bytes(&self) -> usize {
+        self.common.parties.index().bytes()
     }
 
     pub fn take_inputs(&mut self) -> Vec<Input> {

@@ -15,6 +15,7 @@ use super::lookup::Lookup;
 use crate::ids::{Map, ViewId};
 use crate::meter::{Charge, Meter};
 use crate::progress::Span;
+use crate::usage::Part;
 use crate::views::{View, Views};
 
 /// The step has sorted all that it may in one turn.
@@ -68,11 +69,15 @@ fn pending_of(primary_key: &Key, row: &Option<Arc<Row>>) -> (Key, Arc<Row>) {
 
 /// Where a lookup's orders are counted, and the bound on that count.
 fn account<'a>(Lookup { views, visible, .. }: &Lookup<'a>) -> (&'a Meter, usize) {
-    (if visible.is_some() { &views.private_orders } else { &views.orders }, views.tuning.limits.order_bytes())
+    (if visible.is_some() { &views.private_orders } else { &views.orders }, limit(views))
+}
+
+fn limit(views: &Views) -> usize {
+    views.others.leaves(Part::Orders, views.tuning.limits.order_bytes())
 }
 
 pub fn is_nearly_full(meter: &Meter, views: &Views) -> bool {
-    meter.bytes() > views.tuning.limits.order_bytes() / 4 * 3
+    meter.bytes() > limit(views) / 4 * 3
 }
 
 /// The position through which a lookup's groups have all their changes.

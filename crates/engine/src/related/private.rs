@@ -26,6 +26,7 @@ use crate::meter::Charge;
 use crate::probe::Reader;
 use crate::scan::grown;
 use crate::tuning::Tuning;
+use crate::usage::Part;
 use crate::views::Support;
 
 /// What is left of one answer of the store.
@@ -249,7 +250,9 @@ impl Private {
         let reserve = if self.is_live { views.tuning.limits.related_bytes() } else { 0 };
         if bytes > views.tuning.limits.related_bytes() {
             Err(Reason::RelatedRowsTooLarge)
-        } else if views.private.bytes() > views.tuning.limits.private_bytes() + reserve {
+        } else if views.private.bytes()
+            > views.others.leaves(Part::PrivateViews, views.tuning.limits.private_bytes()) + reserve
+        {
             Err(Reason::NoRoomForViews)
         } else {
             Ok(())

@@ -8,7 +8,6 @@ use sv_model::{Group, Key, TableId};
 use super::parties::PartyId;
 use crate::ids::{FamilyId, ViewId};
 use crate::index::Index;
-use crate::tuning::Tuning;
 
 /// What a watch takes in the index and in its party.
 const WATCH_BYTES: usize = 48;
@@ -78,14 +77,18 @@ impl Watchers {
         self.count == 0
     }
 
+    pub fn bytes(&self) -> usize {
+        self.count * WATCH_BYTES
+    }
+
     /// Whether one more follower may have so many watches. As the memory fills, the largest are refused first.
-    pub fn has_room_for(&self, watches: usize, tuning: &Tuning) -> bool {
-        (self.count + 8 * watches) * WATCH_BYTES <= tuning.limits.view_bytes / tuning.workers
+    pub fn has_room_for(&self, watches: usize, limit_bytes: usize) -> bool {
+        (self.count + 8 * watches) * WATCH_BYTES <= limit_bytes
     }
 
     /// Results that grow, and parties that split, can take it far past what new followers are allowed.
-    pub fn is_overfull(&self, more: usize, tuning: &Tuning) -> bool {
-        (self.count + more) * WATCH_BYTES / 2 > tuning.limits.view_bytes / tuning.workers
+    pub fn is_overfull(&self, more: usize, limit_bytes: usize) -> bool {
+        (self.count + more) * WATCH_BYTES / 2 > limit_bytes
     }
 
     pub fn uses(&self, view: ViewId) -> bool {

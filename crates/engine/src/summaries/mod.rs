@@ -29,6 +29,7 @@ use crate::plans::Plans;
 use crate::progress::Span;
 use crate::reach::ViewKey;
 use crate::routing::Router;
+use crate::usage::Part;
 use crate::views::Views;
 
 #[derive(Default)]
@@ -52,7 +53,9 @@ pub fn summarised_select(plan: &SharedPlan) -> Option<SelectId> {
 
 /// Summaries may take this part of the windows' memory.
 fn limit(views: &Views) -> usize {
-    views.tuning.summary_bytes.get().min(views.tuning.limits.window_bytes / 4)
+    views
+        .others
+        .leaves(Part::Summaries, views.tuning.summary_bytes.get().min(views.tuning.limits.window_bytes / 4))
 }
 
 impl Summaries {

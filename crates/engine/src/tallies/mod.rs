@@ -26,6 +26,7 @@ use crate::interface::{FetchId, ReadFailure, ReadRequest};
 use crate::plan::SharedPlan;
 use crate::plans::Plans;
 use crate::routing::Router;
+use crate::usage::Part;
 use crate::views::Views;
 
 /// The rows that a tally is of.
@@ -53,6 +54,12 @@ pub struct Tallies {
     fetches: BTreeMap<FetchId, Id>,
     tick: u64,
     bytes: usize,
+}
+
+/// The part of the bound on all tallies that the node's other engines take.
+fn of_others(views: &Views) -> usize {
+    let bound = views.tuning.all_tally_bytes.get();
+    bound - views.others.leaves(Part::Tallies, bound)
 }
 
 impl Tallies {
@@ -113,7 +120,7 @@ impl Tallies {
         } else if (!has_filter || subscriptions > 1)
             && !self.resting.contains_key(&id)
             && !views.tuning.tallies.is_reached_by(self.all.len() + self.resting.len())
-            && !views.tuning.all_tally_bytes.is_reached_by(self.bytes / 3 * 4)
+            && !views.tuning.all_tally_bytes.is_reached_by(self.bytes / 3 * 4 + of_others(views))
         {
             self.all.insert(id.clone(), Tally::new(views, plan, (id.1.clone(), params.clone()), self.tick));
             self.due.insert(id);
@@ -182,7 +189,7 @@ impl Tallies {
         let (mut losses, mut is_any_left) = (Vec::new(), false);
         for (id, tally) in self.all.range_mut((id, scope.clone(), 0)..=(id, scope, FilterId::MAX)) {
             match tally.follow(plan, change, budget) {
-                Ok(bytes) if !views.tuning.all_tally_bytes.is_exceeded_by(self.bytes) => {
+                Ok(bytes) if !views.tuning.all_tally_bytes.is_exceeded_by(self.bytes + of_others(views)) => {
                     self.bytes += bytes;
                     is_any_left = true;
                 }
@@ -242,7 +249,7 @@ impl Tallies {
             self.bytes += tally.bytes();
             match outcome {
                 Err(loss) => losses.push((id.clone(), loss)),
-                Ok(_) if views.tuning.all_tally_bytes.is_exceeded_by(self.bytes) => {
+                Ok(_) if views.tuning.all_tally_bytes.is_exceeded_by(self.bytes + of_others(views)) => {
                     losses.push((id.clone(), Loss::Lasting))
                 }
                 Ok(must_read) => self.due.extend(must_read.then(|| id.clone())),

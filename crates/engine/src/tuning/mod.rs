@@ -127,8 +127,6 @@ macro_rules! tuning {
         #[derive(Clone, Debug)]
         pub struct Tuning {
             pub limits: Limits,
-            /// How many workers the subscriptions are divided among.
-            pub workers: usize,
             deadline: Duration,
             $($(#[$about_amount])* pub $amount: Threshold,)*
             $($(#[$about_time])* pub $time: Threshold<Duration>,)*
@@ -138,7 +136,6 @@ macro_rules! tuning {
             fn of(basis: &Basis, limits: Limits) -> Tuning {
                 Tuning {
                     limits,
-                    workers: 1,
                     deadline: basis.deadline,
                     $($amount: Threshold::new(basis.$scale($value).max($least)$(.max($gaining))?),)*
                     $($time: Threshold::new(basis.time($milliseconds)),)*
@@ -186,13 +183,6 @@ tuning! {
         /// With this few on one side of a probe's join, the other is not worth counting. Nor is an answer that took this
         /// few steps worth remembering.
         few_steps: fixed(8) >= 0,
-
-        // Workers
-
-        /// This many new subscriptions in a row go to one worker.
-        subscriptions_per_run: fixed(256) >= 1,
-        /// Routed rows are worth posting on several threads if they make this many posts.
-        parallel_posts: fixed(2048) >= 0,
 
         // Routing
 
@@ -455,17 +445,6 @@ impl Tuning {
         Tuning { limits, ..self }
     }
 
-    /// Whether so many changes are worth sifting or routing on several threads. Each costs about as much as four posts.
-    pub(crate) fn is_worth_threads(&self, changes: usize) -> bool {
-        self.workers > 1 && self.parallel_posts.is_reached_by(4 * changes)
-    }
-
-    /// The same, with one worker's share of the memory for windows.
-    pub(crate) fn of_one_worker(&self) -> Tuning {
-        self.clone()
-            .with_limits(Limits { window_bytes: self.limits.window_bytes / self.workers, ..self.limits })
-    }
-
     /// A tuning for a random test, with the default limits. `below(n)` must return a random number under `n`. It shrinks
     /// nothing, a few of the amounts, half or nearly all, since one that is tiny can keep another from being reached.
     pub fn shrunk(pace: Pace, mut below: impl FnMut(usize) -> usize) -> Tuning {
@@ -478,7 +457,6 @@ impl Tuning {
                 *value = (least + below(1 << bits)).min(*value);
             }
         }
-        (tuning.workers, tuning.subscriptions_per_run.value) = ([1, 1, 2, 4][below(4)], 1 + below(4));
         for (smaller, larger) in tuning.ordered_amounts() {
             *smaller = larger.min(*smaller);
         }
@@ -509,7 +487,6 @@ impl Tuning {
             copy.ordered_amounts().into_iter().all(|(smaller, larger)| *smaller <= larger),
             "a part is larger than its whole"
         );
-        assert!(self.workers > 0, "there is no worker");
         let deadline = self.deadline;
         assert!(deadline >= 4 * TICK, "the engine notices a delay only at a tick");
         assert!(2 * self.longest_load.value < deadline, "a change can wait behind two spans that load views");

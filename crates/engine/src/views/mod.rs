@@ -40,6 +40,7 @@ use crate::meter::{Charge, Meter};
 use crate::plan::SharedPlan;
 use crate::progress::Span;
 use crate::tuning::Tuning;
+use crate::usage::{Part, Usage};
 
 /// A change that was read from the store's history, as it affects one view.
 pub struct EarlierChange {
@@ -81,9 +82,9 @@ pub struct Views {
     dropped_bytes: usize,
     value_bytes: usize,
     deltas: usize,
-    /// Counts the [`PrivateView`]s of all workers.
+    /// Counts the [`PrivateView`]s.
     pub private: Meter,
-    /// Counts the orders in which all workers keep shared groups of related rows.
+    /// Counts the orders in which followers keep shared groups of related rows.
     pub orders: Meter,
     /// The same for private groups, whose followers cannot drop shared orders to make room.
     pub private_orders: Meter,
@@ -91,6 +92,8 @@ pub struct Views {
     pub shortcuts: Meter,
     pub long_rows: LongRows,
     pub tuning: Arc<Tuning>,
+    /// What the node's other engines take of the limits.
+    pub others: Usage,
 }
 
 impl Views {
@@ -110,9 +113,15 @@ impl Views {
         self.value_bytes + self.history_bytes()
     }
 
+    /// The most that [`Views::bytes`] may be for more to be loaded.
+    pub fn room(&self) -> usize {
+        self.others.leaves(Part::Views, self.tuning.limits.view_bytes)
+    }
+
     /// It is `None` if there is no room.
     pub fn charge_for_shortcut(&self, bytes: usize) -> Option<Charge> {
-        let has_room = self.shortcuts.bytes() + bytes <= self.tuning.limits.shortcut_bytes();
+        let has_room = self.shortcuts.bytes() + bytes
+            <= self.others.leaves(Part::Shortcuts, self.tuning.limits.shortcut_bytes());
         has_room.then(|| self.shortcuts.charge(bytes))
     }
 

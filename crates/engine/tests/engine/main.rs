@@ -33,7 +33,6 @@ mod stories;
 mod storms;
 mod summaries;
 mod tallies;
-mod threads;
 mod ticks;
 #[path = "../../../../tools/testing/simulation/src/totals.rs"]
 mod totals;

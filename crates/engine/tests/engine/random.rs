@@ -18,7 +18,6 @@ use crate::database::{Database, Values, Write, shape};
 use crate::node::{LIMITS, Node};
 use crate::predicate::{self, COLUMNS, Inner, Predicate, TABLES, Window};
 use crate::relations::{self, Relation};
-use crate::threads::restart_on_threads;
 use crate::totals;
 
 type Rows = BTreeMap<i64, Values>;
@@ -767,16 +766,6 @@ fn every_state_is_right_if_reads_meet_locked_tables() {
 #[test]
 fn every_state_is_right_if_most_transactions_overflow_the_buffer() {
     run_seeds(|seed| Run { scale: 8, ..Run::with_buffer(seed, seed % 2 == 1, 9..14) });
-}
-
-/// A seed that fails here may not fail again.
-#[test]
-fn every_state_is_right_on_real_threads() {
-    for seed in 0..16 {
-        let mut run = if seed % 2 == 0 { Run::of_storms(seed) } else { Run::new(seed, seed % 4 == 1) };
-        restart_on_threads(&mut run.node, run.tuning.clone());
-        run.run();
-    }
 }
 
 #[test]

@@ -6,19 +6,16 @@
 
 mod audiences;
 
-use std::convert::Infallible;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_engine::{Ending, Identity, identity};
 use sv_lens::{GivesUp, Lens, Memory};
-use sv_limits::{Charge, Scheduler};
+use sv_limits::Charge;
 use sv_model::Position;
 use sv_query::Digest;
-use tokio::time::Instant;
 
 pub(crate) use self::audiences::Audiences;
 use crate::forms::Form;
@@ -30,10 +27,7 @@ use crate::registry::name_of;
 use crate::shared::{Shared, Weights};
 use crate::wire::Paths;
 
-/// About how long one of the scheduler's turns takes.
-const TURN_TIME: Duration = Duration::from_micros(250);
-
-/// What all of a node's narrowed queries share.
+/// What all of a worker's narrowed queries share.
 pub(crate) struct Host {
     pub node: Arc<Node>,
     pub planner: Planner,
@@ -141,17 +135,5 @@ impl Narrowed {
         own.chosen_at.fetch_max(self.chosen_at.load(Relaxed), Relaxed);
         count(reason);
         Ok(self.own.get_or_init(|| own).clone())
-    }
-}
-
-/// Gives out turns for as long as anybody waits for one. They take about a quarter of a busy runtime's time.
-pub(crate) async fn give_turns(scheduler: Arc<Scheduler>) -> Infallible {
-    let mut turns = 1;
-    loop {
-        scheduler.is_wanted().await;
-        let began = Instant::now();
-        scheduler.next_round(turns);
-        tokio::task::yield_now().await;
-        turns = 1 + began.elapsed().div_duration_f64(4 * TURN_TIME) as usize;
     }
 }

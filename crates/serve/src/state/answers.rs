@@ -170,6 +170,9 @@ impl State {
     /// `error` is that of the read whose failure is the reason.
     pub(super) fn refuse(&mut self, request: RequestId, reason: Reason, error: Option<&StoreError>) {
         let (shared, asker) = self.take_asker(request);
+        if reason == Reason::NoRoomForViews {
+            *self.front.lacked_room.lock() = Some(Instant::now());
+        }
         if matches!(error, Some(StoreError::Invalid(_))) {
             shared.has_unreadable_group.store(true, Relaxed);
         }

@@ -5,6 +5,7 @@
 
 mod elsewhere;
 mod placement;
+mod rounds;
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
@@ -13,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use sv_engine::TICK;
+use sv_engine::{Part, TICK};
 use sv_ports::{Ingest, Log, Store};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -27,7 +28,7 @@ use crate::common::Common;
 use crate::config::Config;
 use crate::driver;
 use crate::front::Front;
-use crate::narrowed::{Audiences, Host, give_turns};
+use crate::narrowed::{Audiences, Host};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::shared_log::{Heard, SharedLog};
@@ -37,6 +38,8 @@ use crate::source_snapshots::SourceSnapshots;
 const TICKS_AVERAGED: f64 = 10.0;
 /// Idle subscriptions are found within about this long after they have lingered.
 const SWEEP: Duration = Duration::from_secs(20);
+/// After so long, a worker that had no room for a view may try again.
+const SHORTAGE: Duration = Duration::from_secs(300);
 
 pub(crate) struct Worker {
     pub host: Arc<Host>,
@@ -79,11 +82,12 @@ impl Workers {
         let rows = Arc::new(config.row_cache(store.clone()));
         let events = (*rows).clone().hearing(log.follow(None));
         let all = (0..config.workers).map(|_| OnceLock::new()).collect();
+        let mut placement = Placement::new(config.worker_subscriptions, config.max_subscriptions);
+        placement.measure(0, Load::default());
         let common = Common::new(config, Box::new(current_epoch), store, ingest);
-        let (log, (placement, tasks)) = (SharedLog::new(log, common.clone()), Default::default());
+        let (log, placement, tasks) = (SharedLog::new(log, common.clone()), Mutex::new(placement), Mutex::default());
         let workers = Arc::new(Workers { log: log.clone(), common, rows, main, all, placement, tasks });
-        let first = workers.new_node(0);
-        workers.run(first, log.read_from_first(), &mut workers.placement.lock());
+        workers.run(workers.new_node(0), log.read_from_first());
         workers.tasks.lock().spawn(log.fill(events));
         workers.tasks.lock().spawn(Workers::watch(Arc::downgrade(&workers)));
         workers
@@ -100,16 +104,11 @@ impl Workers {
 
     /// Finds the user's worker, or chooses one.
     pub fn place(&self, user: u64) -> Seat {
-        let (placement, config) = (&mut *self.placement.lock(), &self.common.config);
-        placement.find(user).unwrap_or_else(|| {
-            let (emptiest, is_full) = placement.emptiest(config.worker_subscriptions);
-            let added = if is_full { self.add(placement) } else { None };
-            placement.seat(user, added.unwrap_or(emptiest), config.max_subscriptions)
-        })
+        self.placement.lock().place(user, || self.add().is_some())
     }
 
-    /// Starts another worker, if it can take clients at once. Returns its number.
-    fn add(&self, placement: &mut Placement) -> Option<usize> {
+    /// Starts another worker, if it can take clients at once.
+    fn add(&self) -> Option<()> {
         let number = self.iter().count();
         let sibling = &self.get(0).host.node;
         if number == self.all.len() || sibling.health().is_err() {
@@ -119,31 +118,29 @@ impl Workers {
         let node = self.new_node(number);
         node.state.write().take(start);
         node.hearing.join(&sibling.hearing);
-        self.run(node, events, placement);
-        Some(number)
+        self.run(node, events);
+        Some(())
     }
 
     fn new_node(&self, number: usize) -> Arc<Node> {
-        let _timers = self.main.enter();
         let front = Arc::new(Front::new(self.common.clone()));
         Arc::new(Node::new(number, front, self.log.log.clone(), self.rows.clone()))
     }
 
-    fn run(&self, node: Arc<Node>, events: BoxStream<'static, Heard>, placement: &mut Placement) {
+    fn run(&self, node: Arc<Node>, events: BoxStream<'static, Heard>) {
         let (runtime, thread) = match self.common.config.has_threads {
             true => start_thread(node.number),
             false => (self.main.clone(), None),
         };
         let (mut tasks, snapshots) = (JoinSet::new(), Arc::<SourceSnapshots>::default());
         tasks.spawn_on(driver::run(node.clone(), events), &runtime);
-        tasks.spawn_on(give_turns(node.scheduler.clone()), &runtime);
+        tasks.spawn_on(rounds::run(node.scheduler.clone()), &runtime);
         tasks.spawn_on(node.front.clone().keep_hearing(), &runtime);
         tasks.spawn_on(snapshots.clone().run(node.front.clone()), &runtime);
         let (number, planner) = (node.number, Planner::new(node.clone()));
         let host = Arc::new(Host { node, planner, audiences: Audiences::default() });
         self.all[number]
             .get_or_init(|| Arc::new(Worker { host, snapshots, runtime, _tasks: tasks, thread }));
-        placement.add_worker();
     }
 
     /// Measures the workers' loads at each tick, and sets the node's gauges.
@@ -160,8 +157,14 @@ impl Workers {
                 let now = worker.busy_time();
                 *share += ((now - std::mem::replace(total, now)).div_duration_f64(elapsed) - *share)
                     / TICKS_AVERAGED;
-                let subscriptions = worker.host.node.usage().subscriptions;
-                placement.measure(worker.host.node.number, Load { subscriptions, busy: *share });
+                let (node, usage) = (&worker.host.node, worker.host.node.usage());
+                let load = Load {
+                    subscriptions: usage[Part::Subscriptions],
+                    busy: *share,
+                    view_bytes: usage[Part::Views],
+                    lacks_room: node.lacked_room.lock().is_some_and(|then| then.elapsed() < SHORTAGE),
+                };
+                placement.measure(node.number, load);
             }
             if swept.elapsed() >= this.common.config.linger + SWEEP {
                 placement.sweep();

@@ -10,7 +10,7 @@ use sv_engine::Map;
 /// Whoever has a clone keeps the user on the worker with this number.
 pub(crate) type Seat = Arc<usize>;
 
-/// A worker that is busy for more than this share of its time is given nobody, if another can be started.
+/// A worker is full once it is busy for this share of its time, whatever its subscriptions.
 const BUSY: f64 = 0.5;
 
 /// How much a worker has to do.
@@ -19,59 +19,65 @@ pub(super) struct Load {
     pub subscriptions: usize,
     /// The share of its recent time for which its thread was at work.
     pub busy: f64,
+    pub view_bytes: usize,
+    /// Whether it has lately refused a query because the node's views had no room.
+    pub lacks_room: bool,
 }
 
-#[derive(Default)]
 pub(super) struct Placement {
+    /// A worker is full with this many subscriptions.
+    most_subscriptions: usize,
+    /// Past this many, a user is not remembered, and may next be put elsewhere.
+    most_seats: usize,
     /// Each has whether it has been in use since the last sweep.
     seats: Map<u64, (Seat, bool)>,
-    /// By worker, how many users it has been given since its load was last measured.
-    newcomers: Vec<usize>,
-    loads: Vec<Load>,
+    /// By worker, its load and how many users it has been given since that was measured.
+    loads: Vec<(Load, usize)>,
 }
 
 impl Placement {
-    pub fn find(&mut self, user: u64) -> Option<Seat> {
-        let (seat, is_in_use) = self.seats.get_mut(&user)?;
-        *is_in_use = true;
-        Some(seat.clone())
+    pub fn new(most_subscriptions: usize, most_seats: usize) -> Placement {
+        Placement { most_subscriptions, most_seats, seats: Map::default(), loads: Vec::new() }
     }
 
-    /// The worker that has the most room, and whether it has none. It is full with so many subscriptions.
-    pub fn emptiest(&self, most_subscriptions: usize) -> (usize, bool) {
-        let fullness = |(load, newcomers): (&Load, &usize)| {
-            let by_count = (load.subscriptions + newcomers) as f64 / most_subscriptions as f64;
-            // A newcomer is taken to add as much as the others did, or a whole burst would go to one worker.
-            let by_time = load.busy / BUSY * (1.0 + *newcomers as f64 / load.subscriptions.max(1) as f64);
-            by_count.max(by_time)
-        };
-        let all = self.loads.iter().zip(&self.newcomers).map(fullness).enumerate();
-        let (worker, fullness) = all.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there is a worker");
-        let load = self.loads[worker];
-        (
-            worker,
-            fullness >= 1.0
-                && (load.busy >= BUSY || load.subscriptions + self.newcomers[worker] >= most_subscriptions),
-        )
-    }
-
-    pub fn add_worker(&mut self) {
-        self.loads.push(Load::default());
-        self.newcomers.push(0);
-    }
-
-    /// Past `most_seats` a user is not remembered, and may next be put elsewhere.
-    pub fn seat(&mut self, user: u64, worker: usize, most_seats: usize) -> Seat {
-        let seat = Arc::new(worker);
-        self.newcomers[worker] += 1;
-        if self.seats.len() < most_seats {
+    /// `add_worker` is called if all are full, and says whether it has started another.
+    pub fn place(&mut self, user: u64, add_worker: impl FnOnce() -> bool) -> Seat {
+        if let Some((seat, is_in_use)) = self.seats.get_mut(&user)
+            && !is_closed(&self.loads, **seat)
+        {
+            *is_in_use = true;
+            return seat.clone();
+        }
+        let open = Vec::from_iter((0..self.loads.len()).filter(|it| !is_closed(&self.loads, *it)));
+        let emptiest = open.iter().copied().min_by(|a, b| self.fullness(*a).total_cmp(&self.fullness(*b)));
+        let mut worker = emptiest.expect("the worker with the largest views is open");
+        if open.len() == self.loads.len() && open.iter().all(|it| self.is_full(*it)) && add_worker() {
+            worker = self.loads.len();
+            self.measure(worker, Load::default());
+        }
+        self.loads[worker].1 += 1;
+        let seat = Seat::new(worker);
+        if self.seats.len() < self.most_seats || self.seats.contains_key(&user) {
             self.seats.insert(user, (seat.clone(), true));
         }
         seat
     }
 
+    fn is_full(&self, worker: usize) -> bool {
+        let (load, newcomers) = self.loads[worker];
+        load.subscriptions + newcomers >= self.most_subscriptions || load.busy >= BUSY
+    }
+
+    /// A newcomer is taken to cost as much as the others have, or a whole burst of them would go to one worker.
+    fn fullness(&self, worker: usize) -> f64 {
+        let (Load { subscriptions, busy, .. }, newcomers) = self.loads[worker];
+        let count = (subscriptions + newcomers) as f64;
+        count / self.most_subscriptions as f64 + busy / BUSY * (count + 1.0) / (subscriptions + 1) as f64
+    }
+
     pub fn measure(&mut self, worker: usize, load: Load) {
-        (self.loads[worker], self.newcomers[worker]) = (load, 0);
+        self.loads.resize(self.loads.len().max(worker + 1), Default::default());
+        self.loads[worker] = (load, 0);
     }
 
     /// Forgets the users who have had no client since the last sweep.
@@ -80,5 +86,52 @@ impl Placement {
             let is_in_use = Arc::strong_count(seat) > 1;
             std::mem::replace(was_in_use, is_in_use) || is_in_use
         });
+    }
+}
+
+/// Each worker has its own copy of a view, and the node may have room for only some copies of a large one. A worker that
+/// has had no room, and has far less than another, sends its users' next requests to the rest.
+fn is_closed(loads: &[(Load, usize)], worker: usize) -> bool {
+    let own = loads[worker].0;
+    own.lacks_room && loads.iter().any(|(other, _)| other.view_bytes > 2 * own.view_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_loads<const N: usize>(loads: [Load; N]) -> Placement {
+        let mut placement = Placement::new(100, 1000);
+        loads.into_iter().enumerate().for_each(|(worker, load)| placement.measure(worker, load));
+        placement
+    }
+
+    #[test]
+    fn another_worker_is_started_only_when_all_are_full_of_subscriptions_or_of_work() {
+        for (subscriptions, busy, expected) in [(99, 0.4, 1), (100, 0.0, 2), (1, 0.5, 2)] {
+            let full = Load { subscriptions: 1000, ..Load::default() };
+            let mut placement = with_loads([full, Load { subscriptions, busy, ..Load::default() }]);
+            assert_eq!(*placement.place(7, || true), expected);
+        }
+    }
+
+    #[test]
+    fn a_burst_of_users_is_shared_among_the_workers() {
+        let mut placement = with_loads([Load { subscriptions: 50, busy: 0.1, ..Load::default() }; 4]);
+        let mut counts = [0; 4];
+        (0..400).for_each(|user| counts[*placement.place(user, || false)] += 1);
+        assert_eq!(counts, [100; 4]);
+    }
+
+    #[test]
+    fn a_user_stays_while_they_have_a_client_and_for_one_whole_period_more() {
+        let mut placement = with_loads([Load::default()]);
+        let _client = placement.place(1, || false);
+        placement.place(2, || false);
+        placement.measure(0, Load { subscriptions: 100, ..Load::default() });
+        placement.sweep();
+        assert_eq!(*placement.place(2, || true), 0);
+        (0..2).for_each(|_| placement.sweep());
+        assert_eq!([1, 2].map(|user| *placement.place(user, || true)), [0, 1]);
     }
 }
