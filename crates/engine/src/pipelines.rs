@@ -77,7 +77,7 @@ impl Pipelines {
         live.busy_plans().into_iter().for_each(|plan| _ = self.of(plan));
         self.by_plan.retain(|plan, pipeline| {
             pipeline.abandon_before(shared, worker, live, shared.horizon.position, "too_slow");
-            pipeline.look_for_stalls(shared, worker, live);
+            pipeline.look_for_stalls(shared, worker);
             live.tick(shared, worker, *plan);
             !pipeline.is_idle(live)
         });

@@ -78,7 +78,9 @@ impl Scheduler {
         let (mut woken, mut given) = (Vec::new(), 0);
         let mut state = self.state.lock();
         state.shares.retain(|_, share| !share.waiting.is_empty());
-        while given < turns && let Some((priority, user)) = state.next_in_line() {
+        while given < turns
+            && let Some((priority, user)) = state.next_in_line()
+        {
             given += 1;
             let share = state.shares.get_mut(&(priority, user)).expect("a user in a queue has a share");
             share.left += self.turn;

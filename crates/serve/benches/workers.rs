@@ -1,78 +1,252 @@
-//! How many pairs of a row and a subscription one process delivers in a second, by the number of its workers.
+//! What a node's workers cost, and how much more several of them carry. There are no sockets, and the store is in memory.
 //!
-//! Each commit reaches 16,000 users through two subqueries, and the next is made once all their tails have it. One
-//! client in a hundred checks its events. There are no sockets. A row is decided once for all, unless the filter also has
-//! a condition of each user's own.
+//! Users are in teams of eight, and follow the tasks of their team's projects through two subqueries. Teammates are on
+//! different workers. Each client is a task on its worker's thread, and counts its events. The arguments choose the parts,
+//! and any numbers among them are the counts of workers:
+//!
+//! - `following`: a worker's CPU while the log is idle, and at 25,000 commits a second that concern nobody.
+//! - `scaling`: a fixed load of changes and moves, as fast as it can be delivered. The busiest thread's CPU time limits what a
+//!   node can carry, and unlike the elapsed time it means something on a busy machine.
+//! - `storm`: the delay of a bystander's changes while one worker delivers a storm, on that worker and on another.
 
 #[path = "../tests/serve/world.rs"]
 #[expect(dead_code, unused_imports, reason = "the tests use the rest")]
 mod world;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
-use sv_serve::{Config, Feed};
-use world::{World, shape};
+use sv_serve::{Config, Feed, Serve};
+use tokio::time::{interval, sleep};
+use world::{Values, World, shape};
 
 #[global_allocator]
 static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const USERS: i64 = 16_000;
-const TIME: Duration = Duration::from_secs(2);
+const USERS: i64 = 32_000;
+const TEAM: i64 = 8;
+const TEAMS: i64 = USERS / TEAM;
+/// Each team has four projects, and each project one task.
+const PROJECTS: i64 = 4 * TEAMS;
+/// The log sends 25,000 commits a second in batches of this many.
+const BATCH: i64 = 312;
+const BATCH_INTERVAL: Duration = Duration::from_micros(12_500);
 
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap()
+fn put(table: u32, id: i64, a: i64, b: i64) -> (u32, i64, Option<Values>) {
+    (table, id, Some(vec![Some(a), Some(b)]))
 }
 
-async fn measure_with(config: Config, has_own_condition: bool) {
-    let world = World::new(&[
-        ("tasks", &["id", "project", "version"]),
-        ("team_projects", &["id", "team", "project"]),
-        ("members", &["id", "team", "person"]),
-    ]);
-    let (workers, put) = (config.tuning.workers, |table, id, a, b| (table, id, Some(vec![Some(a), Some(b)])));
-    world.commit((0..10).map(|id| put(1, id, 0, id)).chain((0..USERS).map(|id| put(2, id, 0, id))));
-    let serve = world.serve(config).await;
-    let (mut feeds, mut version) = (Vec::new(), 0);
-    for user in 0..USERS {
-        let teams = format!("SELECT team FROM members WHERE person = {user}");
-        let own = if has_own_condition { format!(" AND version <> {}", -1 - user) } else { String::new() };
-        let filter = format!("project IN (SELECT project FROM team_projects WHERE team IN ({teams})){own}");
-        let subscription = serve.subscribe(&shape("tasks", &filter)).await.unwrap();
-        let feed: &mut Feed = feeds.push_mut(subscription.follow(subscription.head()));
-        while !feed.next().await.unwrap().current {}
+fn visible_to(user: i64) -> String {
+    let teams = format!("SELECT team FROM members WHERE person = {user}");
+    format!("project IN (SELECT project FROM team_projects WHERE team IN ({teams}))")
+}
+
+async fn live(serve: &Serve, filter: &str) -> Feed {
+    let subscription = serve.subscribe(&shape("tasks", filter)).await.unwrap();
+    let mut feed = subscription.follow(subscription.head());
+    while !feed.next().await.unwrap().current {}
+    feed
+}
+
+/// It has a cache line to itself.
+#[derive(Default)]
+#[repr(align(128))]
+struct Count(AtomicUsize);
+
+struct Node {
+    world: Arc<World>,
+    /// Each worker, and how many events its clients have had.
+    workers: Vec<(Serve, Arc<Count>)>,
+}
+
+impl Node {
+    async fn start(count: usize) -> Node {
+        let world = World::new(&[
+            ("tasks", &["id", "project", "version"]),
+            ("team_projects", &["id", "team", "project"]),
+            ("members", &["id", "team", "person"]),
+        ]);
+        world.commit((0..PROJECTS).flat_map(|id| [put(0, id, id, 0), put(1, id, id % TEAMS, id)]));
+        world.commit((0..USERS).map(|id| put(2, id, id / TEAM, id)));
+        let config = Config::default().with_workers(count);
+        let node = world.serve(Config { silence: Duration::MAX, worker_subscriptions: 1, ..config }).await;
+        let workers = Vec::from_iter((0..count as u64).map(|hash| (node.place(hash), Arc::default())));
+        assert!(workers.iter().map(|(worker, _)| worker.worker()).eq(0..count));
+        Node { world, workers }
     }
-    for rows in [1, 10, 100] {
-        let (began, cpu_before, mut pairs) = (Instant::now(), cpu_time(), 0.0);
-        while began.elapsed() < TIME {
-            version += 1;
-            let position = world.commit((0..rows).map(|id| put(0, id, id % 10, version)));
-            for feed in feeds.iter_mut().step_by(100) {
-                let chunk = feed.next().await.unwrap();
-                assert_eq!((chunk.events.len() as i64, chunk.through), (rows, Some(position)));
+
+    /// Gives each user a client, on the worker with the number that comes with them.
+    async fn connect(&self, users: impl Iterator<Item = (i64, usize)>) {
+        let connect = |(user, number): (i64, usize)| {
+            let (serve, count) = self.workers[number].clone();
+            self.workers[number].0.spawn(async move {
+                let mut feed = live(&serve, &visible_to(user)).await;
+                tokio::spawn(async move {
+                    while let Ok(chunk) = feed.next().await {
+                        count.0.fetch_add(chunk.events.len(), Relaxed);
+                    }
+                });
+            })
+        };
+        for some in Vec::from_iter(users).chunks(256) {
+            join_all(some.iter().copied().map(connect)).await.into_iter().for_each(Result::unwrap);
+        }
+    }
+
+    fn events(&self) -> usize {
+        self.workers.iter().map(|(_, count)| count.0.load(Relaxed)).sum()
+    }
+
+    /// Each worker's CPU time for the work, and the time that has passed.
+    async fn measure(&self, work: impl Future<Output = ()>) -> (Vec<Duration>, Duration) {
+        let own = || async { Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap() };
+        let all =
+            || join_all(self.workers.iter().map(async |(worker, _)| worker.spawn(own()).await.unwrap()));
+        let (before, began) = (all().await, Instant::now());
+        work.await;
+        let elapsed = began.elapsed();
+        (all().await.iter().zip(before).map(|(after, before)| *after - before).collect(), elapsed)
+    }
+}
+
+/// A task of a project that no team has.
+fn unwanted(number: i64) -> (u32, i64, Option<Values>) {
+    let id = PROJECTS + number * 7919 % 100_000;
+    put(0, id, id, number)
+}
+
+async fn following(count: usize) {
+    let node = Node::start(count).await;
+    node.connect((0..USERS).map(|user| (user, user as usize % count))).await;
+    node.world.0.lock().database.forgetful = true;
+    for (name, size, pause) in
+        [("idle", 0, Duration::from_millis(500)), ("25,000 commits/s", BATCH, BATCH_INTERVAL)]
+    {
+        let (batches, mut ticks) = ((5.0 / pause.as_secs_f64()) as i64, interval(pause));
+        let commit = async {
+            for batch in 0..batches {
+                ticks.tick().await;
+                match size {
+                    0 => node.world.commit([]),
+                    _ => node.world.commit_each((batch * size..(batch + 1) * size).map(unwanted)),
+                };
             }
-            pairs += (rows * USERS) as f64;
-        }
-        let (rate, each) = (pairs / began.elapsed().as_secs_f64(), (cpu_time() - cpu_before).div_f64(pairs));
-        println!(
-            "{workers} workers, {rows} rows a commit: {:.2} million pairs/s, {each:?} of CPU each",
-            rate / 1e6
-        );
+        };
+        let each = node.measure(commit).await.0.iter().sum::<Duration>() / count as u32;
+        println!("{count} workers, {name}: {:.4} core each", each.as_secs_f64() / 5.0);
     }
 }
 
-/// Any numbers among the arguments are the counts of workers.
-fn main() {
-    let counts = Vec::from_iter(std::env::args().filter_map(|argument| argument.parse().ok()));
-    let counts = if counts.is_empty() { vec![1, 2, 4, 8] } else { counts };
-    for (has_own_condition, title) in [(false, "decided once"), (true, "decided for each")] {
-        println!("{title}");
-        for &workers in &counts {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-            runtime.block_on(measure_with(
-                Config { silence: Duration::MAX, ..Config::default().with_workers(workers) },
-                has_own_condition,
-            ));
+/// Of each batch's commits, one moves a project to another team, a fifth change a task, and the rest concern nobody.
+async fn scaling(count: usize) {
+    const BATCHES: i64 = 2000;
+    const CHANGES: i64 = BATCH / 5;
+    const EVENTS: usize = ((CHANGES + 2) * TEAM) as usize;
+    let node = Node::start(count).await;
+    node.connect((0..USERS).map(|user| (user, user as usize % count))).await;
+    node.world.0.lock().newest = Some(node.workers[0].0.status().frontier);
+    node.world.0.lock().held_back = Some(Vec::new());
+    for batch in 0..BATCHES {
+        let changes =
+            (batch * CHANGES..).map(|it| put(0, it * 7919 % PROJECTS, it * 7919 % PROJECTS, it + 1));
+        let others = (batch * BATCH..).map(unwanted).take((BATCH - CHANGES - 1) as usize);
+        let moved = put(1, batch, (batch + 1) % TEAMS, batch);
+        node.world.commit_each(changes.take(CHANGES as usize).chain(others).chain([moved]));
+    }
+    let batches = node.world.0.lock().held_back.take().unwrap();
+    // It keeps a few batches ahead of the clients, as a log does that the node can just follow.
+    let deliver = async {
+        for (number, batch) in batches.into_iter().enumerate() {
+            node.world.0.lock().send(batch);
+            while node.events() + 8 * EVENTS < number * EVENTS {
+                sleep(Duration::from_millis(1)).await;
+            }
         }
+        while node.events() < BATCHES as usize * EVENTS {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let (times, elapsed) = node.measure(deliver).await;
+    assert_eq!(node.events(), BATCHES as usize * EVENTS);
+    let (events, busiest) = (node.events() as f64, times.iter().max().unwrap());
+    println!(
+        "{count} workers: {:.0} deliveries/s by the busiest thread, {:.0} by the clock, {:.2?} of CPU each",
+        events / busiest.as_secs_f64(),
+        events / elapsed.as_secs_f64(),
+        times.iter().sum::<Duration>().div_f64(events)
+    );
+}
+
+/// A team of 4,000 on the first worker is given 2,000 tasks and loses them again, ten times over. Its members each have a
+/// condition of their own, so each decides every row.
+async fn storm() {
+    const MEMBERS: i64 = 4000;
+    const TASKS: i64 = 2000;
+    let node = Node::start(2).await;
+    node.world.commit((0..MEMBERS).map(|user| put(2, USERS + user, TEAMS, USERS + user)));
+    node.world.commit((0..TASKS).map(|task| put(0, 2 * PROJECTS + task, PROJECTS, 0)));
+    let (serve, count) = &node.workers[0];
+    for user in USERS..USERS + MEMBERS {
+        let (mut feed, count) =
+            (live(serve, &format!("{} AND version <> {}", visible_to(user), -user)).await, count.clone());
+        serve.spawn(async move {
+            while let Ok(chunk) = feed.next().await {
+                count.0.fetch_add(chunk.events.len(), Relaxed);
+            }
+        });
+    }
+    let (told, mut heard) = tokio::sync::mpsc::unbounded_channel();
+    for (serve, _) in &node.workers {
+        let (mut feed, told, number) = (live(serve, &visible_to(0)).await, told.clone(), serve.worker());
+        serve.spawn(async move {
+            while let Ok(chunk) = feed.next().await {
+                chunk.events.iter().for_each(|_| _ = told.send((number, Instant::now())));
+            }
+        });
+    }
+    let mut version = 0;
+    for (name, storms) in [("calm", 0), ("storm", 20)] {
+        let (mut delays, mut begun) = ([Vec::new(), Vec::new()], 0);
+        while delays[0].len() < 500 || node.events() < storms * (MEMBERS * TASKS) as usize {
+            if begun < storms && node.events() == begun * (MEMBERS * TASKS) as usize {
+                node.world.commit([put(1, PROJECTS, TEAMS + begun as i64 % 2, PROJECTS)]);
+                begun += 1;
+            }
+            version += 1;
+            let began = Instant::now();
+            node.world.commit([put(0, 0, 0, version)]);
+            for _ in 0..2 {
+                let (number, at) = heard.recv().await.unwrap();
+                delays[number].push(at - began);
+            }
+            sleep(Duration::from_millis(2)).await;
+        }
+        for (place, mut delays) in ["the team's worker", "another worker"].into_iter().zip(delays) {
+            delays.sort();
+            let [median, p99] = [50, 99].map(|share| delays[delays.len() * share / 100]);
+            println!("{name}, a bystander on {place}: median {median:.2?}, p99 {p99:.2?}");
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let arguments = Vec::from_iter(std::env::args().skip(1).filter(|it| !it.starts_with('-')));
+    let counts = Vec::from_iter(arguments.iter().filter_map(|it| it.parse().ok()));
+    let is_wanted = |part: &str| arguments.len() == counts.len() || arguments.iter().any(|it| it == part);
+    for &count in if counts.is_empty() { &[1, 2, 4, 8][..] } else { &counts } {
+        if is_wanted("following") {
+            following(count).await;
+        }
+        if is_wanted("scaling") {
+            scaling(count).await;
+        }
+    }
+    if is_wanted("storm") {
+        storm().await;
     }
 }

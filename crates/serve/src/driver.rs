@@ -154,7 +154,8 @@ impl Driver {
         if let Some(before) = before {
             self.intake.note_slice([before, state.backlog()], &self.lag);
         }
-        *self.node.usages[self.node.number].lock() = state.engine.usage().with(Part::Tails, state.tails.bytes());
+        *self.node.usages[self.node.number].lock() =
+            state.engine.usage().with(Part::Tails, state.tails.bytes());
         (self.has_work, self.worked_for) = (state.engine.has_work(), self.worked_for + began.elapsed());
         if !self.has_work {
             self.intake.note_idle();

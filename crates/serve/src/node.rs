@@ -80,7 +80,12 @@ impl Node {
     }
 
     pub fn usage_of_others(&self) -> Usage {
-        self.usages.iter().enumerate().filter(|(number, _)| *number != self.number).map(|(_, it)| *it.lock()).sum()
+        self.usages
+            .iter()
+            .enumerate()
+            .filter(|(number, _)| *number != self.number)
+            .map(|(_, it)| *it.lock())
+            .sum()
     }
 
     pub fn lag(&self) -> Lag {

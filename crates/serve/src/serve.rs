@@ -248,7 +248,8 @@ impl Serve {
     /// Of the whole node. Its position is that of the worker that is furthest behind.
     pub fn status(&self) -> Status {
         let usage: Usage = self.nodes().map(Node::usage).sum();
-        let (mut subscriptions, view_bytes) = (usage[Part::Subscriptions], usage[Part::Views] + usage[Part::PrivateViews]);
+        let (mut subscriptions, view_bytes) =
+            (usage[Part::Subscriptions], usage[Part::Views] + usage[Part::PrivateViews]);
         if let Source::Edge(edge, _) = &self.source {
             subscriptions = edge.subscriptions();
         }

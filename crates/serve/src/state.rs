@@ -15,7 +15,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Effect, Engine, Event, Input, Map, Part, Usage, Progress, ReadFailure, ReadId, RequestId, SubscriptionId};
+use sv_engine::{
+    Effect, Engine, Event, Input, Map, Part, Progress, ReadFailure, ReadId, RequestId, SubscriptionId, Usage,
+};
 use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Position, TableName};
 use sv_ports::{LogEvent, StoreError, Tab};
 use sv_query::{Digest, Params, Plan};

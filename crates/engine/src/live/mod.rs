@@ -502,7 +502,8 @@ impl Pipeline {
             // A subscription that has gone live since the span ended may be waiting for `to_hydrate`.
             self.fall_behind(
                 shared,
-                workers,
+                worker,
+                live,
                 &Vec::from_iter(views),
                 Span { through: Position(u64::MAX), ..span },
                 cause,

@@ -25,7 +25,7 @@ impl Unlocated {
 
 impl Pipeline {
     /// It is called at each tick.
-    pub fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live) {
+    pub fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
         // Now and then a read queues for the lock in Postgres, and takes seconds to fail.
         if self.lock_met.is_some_and(|then| !shared.tuning.lock_memory.is_reached_by(worker.now - then)) {
             for id in Vec::from_iter(self.moves.keys()) {
@@ -33,7 +33,7 @@ impl Pipeline {
                 if read.is_some_and(|read| {
                     shared.tuning.longest_shared_read.is_exceeded_by(worker.now - read.began)
                 }) {
-                    self.divide(shared, worker, live, id);
+                    self.divide(shared, worker, id);
                 }
             }
         }
@@ -112,7 +112,7 @@ impl Pipeline {
     pub fn meet_lock(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live, id: MoveId) {
         self.lock_met = Some(worker.now);
         self.give_up_place(worker, live, id);
-        if self.divide(shared, worker, live, id) {
+        if self.divide(shared, worker, id) {
             return;
         }
         if !self.locked.contains(&id) && shared.tuning.locked_moves.is_reached_by(self.locked.len()) {
@@ -123,7 +123,7 @@ impl Pipeline {
     }
 
     /// Divides a move whose read is under way, unless it is for the readers of the same views.
-    fn divide(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live, id: MoveId) -> bool {
+    fn divide(&mut self, shared: &Shared, worker: &mut Worker, id: MoveId) -> bool {
         let mut parts = vec![id];
         for _ in 0..shared.tuning.parts_at_a_lock.get().ilog2() {
             for id in parts.clone() {

@@ -678,13 +678,6 @@ impl Run {
             }
             (2, Some(read)) => self.node.answer(read),
             (4, _) if self.has_slow_rows => (0..self.clients.len()).for_each(|number| self.poll(number)),
-            (3, _) if self.node.engine.busy_workers() > 1 && self.rng.random() => {
-                let turns = self.rng.random_range(1..8);
-                let Node { engine, now, .. } = &mut self.node;
-                let effects =
-                    engine.work_together(*now, |mut worker| (0..turns).for_each(|_| worker.take_one()));
-                self.node.take_effects(effects);
-            }
             (3, _) => self.node.step(Input::Work),
             (4, _) if !self.clients.is_empty() => {
                 let number = self.rng.random_range(0..self.clients.len());

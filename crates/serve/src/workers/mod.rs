@@ -85,7 +85,8 @@ impl Workers {
         let mut placement = Placement::new(config.worker_subscriptions, config.max_subscriptions);
         placement.measure(0, Load::default());
         let common = Common::new(config, Box::new(current_epoch), store, ingest);
-        let (log, placement, tasks) = (SharedLog::new(log, common.clone()), Mutex::new(placement), Mutex::default());
+        let (log, placement, tasks) =
+            (SharedLog::new(log, common.clone()), Mutex::new(placement), Mutex::default());
         let workers = Arc::new(Workers { log: log.clone(), common, rows, main, all, placement, tasks });
         workers.run(workers.new_node(0), log.read_from_first());
         workers.tasks.lock().spawn(log.fill(events));
@@ -139,8 +140,7 @@ impl Workers {
         tasks.spawn_on(snapshots.clone().run(node.front.clone()), &runtime);
         let (number, planner) = (node.number, Planner::new(node.clone()));
         let host = Arc::new(Host { node, planner, audiences: Audiences::default() });
-        self.all[number]
-            .get_or_init(|| Arc::new(Worker { host, snapshots, runtime, _tasks: tasks, thread }));
+        self.all[number].get_or_init(|| Arc::new(Worker { host, snapshots, runtime, _tasks: tasks, thread }));
     }
 
     /// Measures the workers' loads at each tick, and sets the node's gauges.

@@ -23,4 +23,5 @@ mod stalls;
 mod stories;
 mod unreadable;
 mod witnesses;
+mod workers;
 mod world;

@@ -62,6 +62,10 @@ pub struct Inner {
     /// What the source answers when it is next asked. Otherwise it shows every commit so far.
     pub leaders_history: Option<SourceHistory>,
     pub snapshot: Option<SourceSnapshot>,
+    /// What the log says that it has heard of, if that is not every commit.
+    pub newest: Option<Position>,
+    /// The batches that a follower can resume from, if any are kept.
+    pub saved: Option<Vec<Arc<Batch>>>,
     followers: Vec<mpsc::UnboundedSender<LogEvent>>,
 }
 
@@ -81,6 +85,17 @@ impl World {
 
     pub fn commit(&self, writes: impl IntoIterator<Item = Write>) -> Position {
         self.commit_in_parts(writes, usize::MAX)
+    }
+
+    /// Commits each write by itself, and sends them all in one batch.
+    #[allow(dead_code, reason = "only a benchmark uses it")]
+    pub fn commit_each(&self, writes: impl IntoIterator<Item = Write>) -> Position {
+        self.0.lock().publish(|database| {
+            let batches = writes.into_iter().flat_map(|write| database.commit([write], usize::MAX));
+            let joined =
+                batches.reduce(|mut all, next| append(&mut all, next).map_or(all, |_| unreachable!()));
+            Vec::from_iter(joined)
+        })
     }
 
     pub fn commit_in_parts(&self, writes: impl IntoIterator<Item = Write>, part: usize) -> Position {
@@ -163,10 +178,14 @@ impl Inner {
         if let Some(held_back) = &mut self.held_back {
             held_back.append(&mut batches);
         }
-        for batch in batches.into_iter().map(Arc::new) {
-            self.followers.retain(|follower| follower.unbounded_send(LogEvent::Batch(batch.clone())).is_ok());
-        }
+        batches.into_iter().for_each(|batch| self.send(batch));
         self.database.position
+    }
+
+    pub fn send(&mut self, batch: Batch) {
+        let batch = Arc::new(batch);
+        self.saved.iter_mut().for_each(|saved| saved.push(batch.clone()));
+        self.followers.retain(|follower| follower.unbounded_send(LogEvent::Batch(batch.clone())).is_ok());
     }
 }
 
@@ -261,16 +280,21 @@ fn join(events: Vec<LogEvent>) -> Vec<LogEvent> {
 
 #[async_trait]
 impl Log for World {
-    fn follow(&self, _: Option<sv_ports::ResumePoint>) -> BoxStream<'static, LogEvent> {
+    fn follow(&self, from: Option<sv_ports::ResumePoint>) -> BoxStream<'static, LogEvent> {
         let (sender, events) = mpsc::unbounded();
         let mut inner = self.0.lock();
-        sender.unbounded_send(LogEvent::Start(inner.database.checkpoint())).unwrap();
+        match from.zip(inner.saved.as_ref()) {
+            Some((from, saved)) => (saved.iter().filter(|batch| batch.from >= from.mark))
+                .for_each(|batch| sender.unbounded_send(LogEvent::Batch(batch.clone())).unwrap()),
+            None => sender.unbounded_send(LogEvent::Start(inner.database.checkpoint())).unwrap(),
+        }
         inner.followers.push(sender);
         events.ready_chunks(4).flat_map(|events| futures::stream::iter(join(events))).boxed()
     }
 
     fn newest(&self, _: Epoch) -> Option<Position> {
-        Some(self.0.lock().database.checkpoint().position)
+        let inner = self.0.lock();
+        inner.newest.or(Some(inner.database.position))
     }
 
     async fn current_epoch(&self) -> Result<Option<Epoch>, LogError> {

@@ -81,7 +81,7 @@ impl Follower {
         parties: &Parties,
     ) -> Vec<Watch> {
         let count = parties.needs(self.id).size() + watches.len();
-        private.watches_tables |= !parties.index().has_room_for(4 * count, tuning);
+        private.watches_tables |= !parties.index().has_room_for(4 * count, tuning.limits.view_bytes);
         if private.watches_tables {
             watches.retain(|watch| matches!(watch, Watch::Use(_)));
             let subqueries = plan.relations.iter().flat_map(|relation| &relation.plan.selects[1..]);
