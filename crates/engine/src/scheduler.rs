@@ -87,6 +87,8 @@ impl Scale {
 enum Class {
     Deliveries(Scale),
     Moves,
+    /// A storm's windows can read many of these, and another team's move must not wait behind them.
+    Pages,
     CatchUps,
     FirstSyncs,
     /// Tasks that have been [postponed](Scheduler::postpone).
@@ -104,7 +106,8 @@ impl Task {
             Job::Related(_, Priority::Move) => Class::Deliveries(Scale::Small),
             Job::FormCohorts | Job::CatchUp(_) | Job::Related(..) => Class::CatchUps,
             Job::FirstSync { .. } => return Lane(Class::FirstSyncs, PlanId::default()),
-            _ => Class::Moves,
+            Job::Page(_) => Class::Pages,
+            Job::Locate | Job::Move(_) | Job::Load(_) => Class::Moves,
         };
         Lane(class, self.plan)
     }
@@ -221,10 +224,10 @@ impl Scheduler {
         let time = match lane.0 {
             Class::Deliveries(Scale::Small | Scale::Many(_)) => work / (SMALL_DELIVERY_SHARE * of_plan),
             // Small deliveries would otherwise take all of a busy node, since each costs more the sooner it is made.
-            Class::Deliveries(Scale::Bulk(_)) | Class::Moves if self.is_late => {
+            Class::Deliveries(Scale::Bulk(_)) | Class::Moves | Class::Pages if self.is_late => {
                 work / (SMALL_DELIVERY_SHARE * of_plan)
             }
-            Class::Deliveries(_) | Class::Moves => work / of_plan,
+            Class::Deliveries(_) | Class::Moves | Class::Pages => work / of_plan,
             Class::CatchUps => cost * work / of_plan,
             Class::FirstSyncs => cost * cost * work / FIRST_SYNC_SHARE,
             Class::Costly => cost * cost * work,

@@ -1,12 +1,11 @@
 //! What a node's workers cost, and how much more several of them carry. There are no sockets, and the store is in memory.
 //!
-//! Users are in teams of eight, and follow the tasks of their team's projects through two subqueries. Teammates are on
-//! different workers. Each client is a task on its worker's thread, and counts its events. The arguments choose the parts,
-//! and any numbers among them are the counts of workers:
+//! Users are in teams, and follow the tasks of their team's projects through two subqueries. Each client is a task on its
+//! worker's thread, and counts its events. The arguments choose the parts, and any numbers are the counts of workers:
 //!
 //! - `following`: a worker's CPU while the log is idle, and at 25,000 commits a second that concern nobody.
-//! - `scaling`: a fixed load of changes and moves, as fast as it can be delivered. The busiest thread's CPU time limits what a
-//!   node can carry, and unlike the elapsed time it means something on a busy machine.
+//! - `scaling`: a fixed load of openings, and then one of changes and moves, as fast as they can be served. The busiest
+//!   thread's CPU time limits what a node can carry, and unlike the elapsed time it means something on a busy machine.
 //! - `storm`: the delay of a bystander's changes while one worker delivers a storm, on that worker and on another.
 
 #[path = "../tests/serve/world.rs"]
@@ -28,10 +27,8 @@ use world::{Values, World, shape};
 static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const USERS: i64 = 32_000;
-const TEAM: i64 = 8;
-const TEAMS: i64 = USERS / TEAM;
-/// Each team has four projects, and each project one task.
-const PROJECTS: i64 = 4 * TEAMS;
+/// Each has one task. They are dealt to the teams in turn.
+const PROJECTS: i64 = 16_000;
 /// The log sends 25,000 commits a second in batches of this many.
 const BATCH: i64 = 312;
 const BATCH_INTERVAL: Duration = Duration::from_micros(12_500);
@@ -64,16 +61,16 @@ struct Node {
 }
 
 impl Node {
-    async fn start(count: usize) -> Node {
+    async fn start(count: usize, team: i64) -> Node {
         let world = World::new(&[
             ("tasks", &["id", "project", "version"]),
             ("team_projects", &["id", "team", "project"]),
             ("members", &["id", "team", "person"]),
         ]);
-        world.commit((0..PROJECTS).flat_map(|id| [put(0, id, id, 0), put(1, id, id % TEAMS, id)]));
-        world.commit((0..USERS).map(|id| put(2, id, id / TEAM, id)));
+        world.commit((0..PROJECTS).flat_map(|id| [put(0, id, id, 0), put(1, id, id % (USERS / team), id)]));
+        world.commit((0..USERS).map(|id| put(2, id, id / team, id)));
         let config = Config::default().with_workers(count);
-        let node = world.serve(Config { silence: Duration::MAX, worker_subscriptions: 1, ..config }).await;
+        let node = world.serve(Config { silence: Duration::MAX, worker_subscriptions: 0, ..config }).await;
         let workers = Vec::from_iter((0..count as u64).map(|hash| (node.place(hash), Arc::default())));
         assert!(workers.iter().map(|(worker, _)| worker.worker()).eq(0..count));
         Node { world, workers }
@@ -120,7 +117,7 @@ fn unwanted(number: i64) -> (u32, i64, Option<Values>) {
 }
 
 async fn following(count: usize) {
-    let node = Node::start(count).await;
+    let node = Node::start(count, 8).await;
     node.connect((0..USERS).map(|user| (user, user as usize % count))).await;
     node.world.0.lock().database.forgetful = true;
     for (name, size, pause) in
@@ -142,60 +139,65 @@ async fn following(count: usize) {
 }
 
 /// Of each batch's commits, one moves a project to another team, a fifth change a task, and the rest concern nobody.
-async fn scaling(count: usize) {
-    const BATCHES: i64 = 2000;
+/// So many users in a row share a worker.
+async fn scaling(count: usize, team: i64, in_a_row: i64) {
     const CHANGES: i64 = BATCH / 5;
-    const EVENTS: usize = ((CHANGES + 2) * TEAM) as usize;
-    let node = Node::start(count).await;
-    node.connect((0..USERS).map(|user| (user, user as usize % count))).await;
+    let (node, batches) = (Node::start(count, team).await, 16_000 / team);
+    let per_batch = ((CHANGES + 2) * team) as usize;
+    let report = |what: &str, units: usize, (times, elapsed): (Vec<Duration>, Duration)| {
+        let rates = [*times.iter().max().unwrap(), elapsed].map(|time| units as f64 / time.as_secs_f64());
+        let each = times.iter().sum::<Duration>() / units as u32;
+        print!("{count} workers, teams of {team}, {in_a_row} together: ");
+        println!(
+            "{:.0} {what}/s by the busiest thread, {:.0} by the clock, {each:.1?} each",
+            rates[0], rates[1]
+        );
+    };
+    let users = (0..USERS).map(|user| (user, (user / in_a_row) as usize % count));
+    report("openings", USERS as usize, node.measure(node.connect(users)).await);
     node.world.0.lock().newest = Some(node.workers[0].0.status().frontier);
     node.world.0.lock().held_back = Some(Vec::new());
-    for batch in 0..BATCHES {
+    for batch in 0..batches {
         let changes =
             (batch * CHANGES..).map(|it| put(0, it * 7919 % PROJECTS, it * 7919 % PROJECTS, it + 1));
         let others = (batch * BATCH..).map(unwanted).take((BATCH - CHANGES - 1) as usize);
-        let moved = put(1, batch, (batch + 1) % TEAMS, batch);
+        let moved = put(1, batch, (batch + 1) % (USERS / team), batch);
         node.world.commit_each(changes.take(CHANGES as usize).chain(others).chain([moved]));
     }
-    let batches = node.world.0.lock().held_back.take().unwrap();
+    let log = node.world.0.lock().held_back.take().unwrap();
+    let events = log.len() * per_batch;
     // It keeps a few batches ahead of the clients, as a log does that the node can just follow.
     let deliver = async {
-        for (number, batch) in batches.into_iter().enumerate() {
+        for (number, batch) in log.into_iter().enumerate() {
             node.world.0.lock().send(batch);
-            while node.events() + 8 * EVENTS < number * EVENTS {
+            while node.events() + 8 * per_batch < number * per_batch {
                 sleep(Duration::from_millis(1)).await;
             }
         }
-        while node.events() < BATCHES as usize * EVENTS {
+        while node.events() < events {
             sleep(Duration::from_millis(1)).await;
         }
     };
-    let (times, elapsed) = node.measure(deliver).await;
-    assert_eq!(node.events(), BATCHES as usize * EVENTS);
-    let (events, busiest) = (node.events() as f64, times.iter().max().unwrap());
-    println!(
-        "{count} workers: {:.0} deliveries/s by the busiest thread, {:.0} by the clock, {:.2?} of CPU each",
-        events / busiest.as_secs_f64(),
-        events / elapsed.as_secs_f64(),
-        times.iter().sum::<Duration>().div_f64(events)
-    );
+    report("deliveries", events, node.measure(deliver).await);
+    assert_eq!(node.events(), events);
 }
 
-/// A team of 4,000 on the first worker is given 2,000 tasks and loses them again, ten times over. Its members each have a
+/// A team of 1,000 on the first worker is given 1,000 tasks and loses them again, five times over. Its members each have a
 /// condition of their own, so each decides every row.
 async fn storm() {
-    const MEMBERS: i64 = 4000;
-    const TASKS: i64 = 2000;
-    let node = Node::start(2).await;
-    node.world.commit((0..MEMBERS).map(|user| put(2, USERS + user, TEAMS, USERS + user)));
+    const MEMBERS: i64 = 1000;
+    const TASKS: i64 = 1000;
+    const TEAM: i64 = USERS;
+    let node = Node::start(2, 8).await;
+    node.world.commit((0..MEMBERS).map(|user| put(2, USERS + user, TEAM, USERS + user)));
     node.world.commit((0..TASKS).map(|task| put(0, 2 * PROJECTS + task, PROJECTS, 0)));
     let (serve, count) = &node.workers[0];
     for user in USERS..USERS + MEMBERS {
         let (mut feed, count) =
             (live(serve, &format!("{} AND version <> {}", visible_to(user), -user)).await, count.clone());
         serve.spawn(async move {
-            while let Ok(chunk) = feed.next().await {
-                count.0.fetch_add(chunk.events.len(), Relaxed);
+            loop {
+                count.0.fetch_add(feed.next().await.unwrap().events.len(), Relaxed);
             }
         });
     }
@@ -209,11 +211,11 @@ async fn storm() {
         });
     }
     let mut version = 0;
-    for (name, storms) in [("calm", 0), ("storm", 20)] {
+    for (name, storms) in [("calm", 0), ("storm", 10)] {
         let (mut delays, mut begun) = ([Vec::new(), Vec::new()], 0);
-        while delays[0].len() < 500 || node.events() < storms * (MEMBERS * TASKS) as usize {
+        while storms == 0 && delays[0].len() < 500 || node.events() < storms * (MEMBERS * TASKS) as usize {
             if begun < storms && node.events() == begun * (MEMBERS * TASKS) as usize {
-                node.world.commit([put(1, PROJECTS, TEAMS + begun as i64 % 2, PROJECTS)]);
+                node.world.commit([put(1, PROJECTS, TEAM + begun as i64 % 2, PROJECTS)]);
                 begun += 1;
             }
             version += 1;
@@ -242,8 +244,8 @@ async fn main() {
         if is_wanted("following") {
             following(count).await;
         }
-        if is_wanted("scaling") {
-            scaling(count).await;
+        for (team, in_a_row) in [(8, 8), (64, 1), (8, 1)].into_iter().filter(|_| is_wanted("scaling")) {
+            scaling(count, team, in_a_row).await;
         }
     }
     if is_wanted("storm") {

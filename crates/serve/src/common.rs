@@ -41,6 +41,8 @@ pub(crate) struct Common {
     pub collations: Arc<CollationCache>,
     pub column_leases: ColumnLeases,
     pub shapes_judge: OnceLock<Arc<dyn ShapesJudge>>,
+    /// A position by which the log had brought the judge's catalog.
+    pub judged_at: Frontier,
     /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
     pub awaited: Frontier,
     /// Whether the process fails its health check.
@@ -75,6 +77,7 @@ impl Common {
             source_snapshot: SharedReading::new(Duration::ZERO),
             column_leases: ColumnLeases::default(),
             shapes_judge: OnceLock::new(),
+            judged_at: Frontier::default(),
             awaited: Frontier::default(),
             is_failing: AtomicBool::new(false),
             large_rows: Arc::new(Room::new(LARGE_ROWS_BYTES)),

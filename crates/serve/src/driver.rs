@@ -4,6 +4,7 @@
 //! queries. So a change becomes a finished frame without waking a second thread.
 
 use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,8 +54,10 @@ struct Driver {
 pub(crate) async fn run(node: Arc<Node>, log: BoxStream<'static, Heard>) -> Infallible {
     let mut driver = Driver::new(node, log);
     loop {
+        // With no more to do it is about to wait anyway.
         if driver.step().await {
-            // Otherwise it is about to wait anyway, and a yield on an idle runtime wakes another thread for nothing.
+            // This takes its waker back from the log, whose next batch would bring it round before the other tasks.
+            Pin::new(&mut driver.log).peek().now_or_never();
             yield_now().await;
         }
     }

@@ -232,6 +232,15 @@ impl Serve {
         self.front.catalog()
     }
 
+    /// The latest catalog that the node has received. The judge of named shapes has it, and this worker may not yet.
+    pub fn newest_catalog(&self) -> Arc<Catalog> {
+        if let Source::Engine(workers, _) = &self.source {
+            workers.log.newest_catalog()
+        } else {
+            self.catalog()
+        }
+    }
+
     /// Call it once, before any named shape is served.
     pub fn judge_shapes_by(&self, judge: Arc<dyn ShapesJudge>) {
         if let Source::Engine(workers, _) = &self.source {
@@ -359,6 +368,14 @@ impl Serve {
 
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
+        // The judge can be ahead of this worker. A definition must not be planned against the catalog from before it.
+        let (front, judged_at) = (&self.front, self.front.judged_at.get());
+        if let Some(epoch) =
+            (shape.name.is_some() && front.frontier() < judged_at).then(|| front.epoch()).flatten()
+        {
+            self.health()?;
+            Box::pin(front.hearing.unless_let_go(front.pass(epoch, judged_at))).await?;
+        }
         if let (Source::Engine(workers, seat), Some(_)) = (&self.source, &shape.narrowing)
             && self.front.config.derives_narrowed_queries
             && let Some(derived) = Box::pin(self.narrow(&workers.get(**seat).host, shape)).await?

@@ -6,7 +6,7 @@
 //!  dropped ◄──  [ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ]  ◄── witnesses, the judge of named shapes ◄── row cache ◄── log
 //! ```
 //!
-//! The queue is filled a little ahead of the fastest worker, so a node that is late as a whole leaves the log where it is
+//! The queue is filled only so far ahead of the fastest worker, so a node that is late as a whole leaves the log where it is
 //! saved. It does not wait for the slowest. A worker whose next batch has been dropped replays the saved log by itself,
 //! until it is back in the queue.
 
@@ -27,8 +27,9 @@ use crate::common::Common;
 use crate::named_shapes::{ShapesJudge, has_other_shapes};
 use crate::witnesses::KnownCommits;
 
-/// The queue holds up to `buffer_bytes`, and the fastest worker has up to one part in this many of that waiting.
-const READ_AHEAD_SHARE: usize = 64;
+/// The queue holds up to `buffer_bytes`, and the fastest worker has up to one part in this many of that waiting. A late
+/// worker takes as much in one go, so that it writes to each client once for all of it.
+const READ_AHEAD_SHARE: usize = 2;
 /// What a batch takes in the queue besides its changes.
 const ENTRY_BYTES: usize = 256;
 
@@ -100,6 +101,10 @@ struct Queue {
 }
 
 impl Queue {
+    fn catalog(&self) -> Arc<Catalog> {
+        self.end.as_ref().map(|end| end.point.catalog.clone()).unwrap_or_default()
+    }
+
     fn count(&self) -> usize {
         self.dropped + self.events.len()
     }
@@ -170,10 +175,11 @@ impl SharedLog {
 
     fn add(&self, event: LogEvent) {
         let (queue, config) = (&mut *self.queue.lock(), &self.common.config);
-        let former = queue.end.as_ref().map(|end| end.point.catalog.clone()).unwrap_or_default();
+        let former = queue.catalog();
         let (end, bytes) = match &event {
             LogEvent::Start(checkpoint) => {
                 let commits = KnownCommits::after(checkpoint.position, config.recent_commits);
+                self.common.judged_at.set(checkpoint.position);
                 (queue.end.insert(Place::at(checkpoint, commits)), 0)
             }
             LogEvent::Batch(batch) => {
@@ -188,17 +194,22 @@ impl SharedLog {
             && !Arc::ptr_eq(&former, catalog)
             && has_other_shapes(&former, catalog)
         {
+            self.common.judged_at.set(end.point.mark.position);
             judge.take_catalog(catalog);
         }
         queue.events.push_back((Heard { event, commits: end.commits.clone() }, queue.bytes));
         queue.bytes += ENTRY_BYTES + bytes;
     }
 
+    pub fn newest_catalog(&self) -> Arc<Catalog> {
+        self.queue.lock().catalog()
+    }
+
     /// The judge is given each catalog before any worker is.
     pub fn judge_shapes_by(&self, judge: Arc<dyn ShapesJudge>) {
         let queue = self.queue.lock();
-        let catalog = queue.end.as_ref().map(|end| end.point.catalog.clone()).unwrap_or_default();
-        self.common.shapes_judge.get_or_init(|| judge).take_catalog(&catalog);
+        self.common.judged_at.set(queue.end.as_ref().map(|end| end.point.mark.position).unwrap_or_default());
+        self.common.shapes_judge.get_or_init(|| judge).take_catalog(&queue.catalog());
     }
 
     /// The whole log, for the first worker. Call it before [`SharedLog::fill`].

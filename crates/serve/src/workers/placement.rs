@@ -25,8 +25,8 @@ pub(super) struct Load {
 }
 
 pub(super) struct Placement {
-    /// A worker is full with this many subscriptions.
-    most_subscriptions: usize,
+    /// [`crate::Config::worker_subscriptions`].
+    step: usize,
     /// Past this many, a user is not remembered, and may next be put elsewhere.
     most_seats: usize,
     /// Each has whether it has been in use since the last sweep.
@@ -36,8 +36,8 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub fn new(most_subscriptions: usize, most_seats: usize) -> Placement {
-        Placement { most_subscriptions, most_seats, seats: Map::default(), loads: Vec::new() }
+    pub fn new(step: usize, most_seats: usize) -> Placement {
+        Placement { step, most_seats, seats: Map::default(), loads: Vec::new() }
     }
 
     /// `add_worker` is called if all are full, and says whether it has started another.
@@ -63,16 +63,22 @@ impl Placement {
         seat
     }
 
+    /// Each worker follows the log and keeps the large views, while a storm takes as long as one worker's share of it. So
+    /// their number grows with the square root of the subscriptions.
+    fn most_subscriptions(&self) -> usize {
+        (self.step * self.loads.len()).max(1)
+    }
+
     fn is_full(&self, worker: usize) -> bool {
         let (load, newcomers) = self.loads[worker];
-        load.subscriptions + newcomers >= self.most_subscriptions || load.busy >= BUSY
+        load.subscriptions + newcomers >= self.most_subscriptions() || load.busy >= BUSY
     }
 
     /// A newcomer is taken to cost as much as the others have, or a whole burst of them would go to one worker.
     fn fullness(&self, worker: usize) -> f64 {
         let (Load { subscriptions, busy, .. }, newcomers) = self.loads[worker];
         let count = (subscriptions + newcomers) as f64;
-        count / self.most_subscriptions as f64 + busy / BUSY * (count + 1.0) / (subscriptions + 1) as f64
+        count / self.most_subscriptions() as f64 + busy / BUSY * (count + 1.0) / (subscriptions + 1) as f64
     }
 
     pub fn measure(&mut self, worker: usize, load: Load) {
@@ -108,7 +114,7 @@ mod tests {
 
     #[test]
     fn another_worker_is_started_only_when_all_are_full_of_subscriptions_or_of_work() {
-        for (subscriptions, busy, expected) in [(99, 0.4, 1), (100, 0.0, 2), (1, 0.5, 2)] {
+        for (subscriptions, busy, expected) in [(199, 0.4, 1), (200, 0.0, 2), (1, 0.5, 2)] {
             let full = Load { subscriptions: 1000, ..Load::default() };
             let mut placement = with_loads([full, Load { subscriptions, busy, ..Load::default() }]);
             assert_eq!(*placement.place(7, || true), expected);

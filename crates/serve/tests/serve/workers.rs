@@ -1,18 +1,21 @@
 //! Several workers in one node: who goes where, that none waits for another, and that the limits are the node's.
 
+use std::pin::pin;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use sv_model::{Incarnation, Position};
-use sv_serve::{Config, Feed, Refusal, Serve};
+use futures::FutureExt;
+use sv_model::{Catalog, FileId, Incarnation, Position, ShapeName};
+use sv_query::Shape;
+use sv_serve::{Config, Feed, Refusal, Serve, ShapesJudge};
 use tokio::sync::oneshot;
 
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put, visible_to};
 use crate::world::{World, shape};
 
-/// Each worker is full with its first user.
+/// Each of the first users has a worker to themselves.
 fn eager(config: Config) -> Config {
-    Config { workers: 4, worker_subscriptions: 1, ..config }
+    Config { workers: 4, worker_subscriptions: 0, ..config }
 }
 
 /// Two workers on threads, each with a client of user 9's tasks. The second is frozen until the sender is dropped.
@@ -98,7 +101,7 @@ async fn a_worker_starts_afresh_if_what_it_missed_is_gone_or_may_be_of_another_h
 #[tokio::test(start_paused = true)]
 async fn workers_are_started_as_the_node_fills_and_nobody_is_moved() {
     let world = kestrel();
-    let node = world.serve(Config { workers: 3, worker_subscriptions: 4, ..Config::default() }).await;
+    let node = world.serve(Config { workers: 3, worker_subscriptions: 2, ..Config::default() }).await;
     let mut clients = Vec::new();
     for user in 0..15 {
         let worker = node.place(user);
@@ -107,7 +110,7 @@ async fn workers_are_started_as_the_node_fills_and_nobody_is_moved() {
     }
     pass_time(&world, 600).await;
     let placed = Vec::from_iter((0..15).map(|user| node.place(user).worker()));
-    assert_eq!(placed, [0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2, 0, 1, 2]);
+    assert_eq!(placed, [0, 0, 1, 1, 0, 1, 0, 1, 2, 2, 2, 2, 0, 1, 2]);
     assert_eq!(node.status().subscriptions, 15);
 
     let position = world.commit((0..15).map(|user| put(TASKS, user, 0, user)));
@@ -150,4 +153,28 @@ async fn all_users_of_a_view_that_fits_only_once_end_up_on_one_worker() {
         assert!(refusals <= 1 && node.status().view_bytes <= view_bytes);
     }
     assert!(refusals == 1 && clients.iter().all(|(worker, _)| worker.worker() == 0));
+}
+
+struct ServesAll;
+
+impl ShapesJudge for ServesAll {
+    fn take_catalog(&self, _: &Arc<Catalog>) {}
+
+    fn serves(&self, _: &ShapeName) -> bool {
+        true
+    }
+}
+
+#[tokio::test]
+async fn a_late_worker_serves_a_named_shape_only_from_where_the_judge_is() {
+    let world = kestrel();
+    let ([(node, mut prompt), (late, _)], thaw) = one_frozen(&world, 1 << 30).await;
+    let position = commit_beside(&world, &mut prompt, 0..1).await[0];
+    node.judge_shapes_by(Arc::new(ServesAll));
+    let name = ShapeName { name: "mine".into(), file: FileId::of(""), is_relayed: false };
+    let named = Shape { name: Some(Arc::new(name)), ..shape("tasks", "assignee = 9") };
+    let mut subscribed = pin!(late.subscribe(&named));
+    assert!(subscribed.as_mut().now_or_never().is_none());
+    drop(thaw);
+    assert!(subscribed.await.unwrap().head() >= position);
 }
