@@ -203,8 +203,8 @@ impl ClusterNode {
             (NodeRequest::Read(_) | NodeRequest::ReadResident(_) | NodeRequest::Copy { .. }, None, _) => {
                 NodeReply::StoreFailed(StoreError::Unavailable(Outage::NotResident))
             }
-            (NodeRequest::Relay { request, tab, .. }, ..) if let Some(relay) = &self.relay => {
-                NodeReply::Relay(relay.answer(request, tab).await)
+            (NodeRequest::ToRelay(message), ..) if let Some(relay) = &self.relay => {
+                NodeReply::Relay(relay.receive(message).await)
             }
             (NodeRequest::Silence, Some(store), _) => {
                 let status = store.status();

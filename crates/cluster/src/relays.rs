@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use sv_ports::{NodeId, Outage, Priority, Relays, Tab};
+use sv_ports::{NodeId, Outage, Relays};
 
 use crate::wire::{NodeReply, NodeRequest};
 use crate::{Cluster, Unreachable};
@@ -37,14 +37,8 @@ impl Relays for Cluster {
         self.call_relay(node, NodeRequest::FollowRelay)
     }
 
-    async fn request(
-        &self,
-        node: NodeId,
-        priority: Priority,
-        request: Bytes,
-        tab: Option<Tab>,
-    ) -> Result<Bytes, Outage> {
-        let reply = self.call_relay(node, NodeRequest::Relay { priority, request, tab }).next().await;
+    async fn send(&self, node: NodeId, message: Bytes) -> Result<Bytes, Outage> {
+        let reply = self.call_relay(node, NodeRequest::ToRelay(message)).next().await;
         reply.unwrap_or_else(|| Err(Outage::Peer("a serve node gave no answer".into())))
     }
 }

@@ -58,13 +58,9 @@ pub enum NodeRequest {
     Silence,
     IngestHealth,
     StoreHealth,
-    /// An edge's call to a serve node. Only the serve role understands its contents.
-    Relay {
-        priority: Priority,
-        request: Bytes,
-        tab: Option<Tab>,
-    },
-    /// Its replies go on for as long as the edge's session lasts.
+    /// An edge's message to a serve node. Only the HTTP layer understands it.
+    ToRelay(Bytes),
+    /// Its replies go on for as long as the edge's link lasts.
     FollowRelay,
     /// Asks which nodes' announcements are reaching the node.
     Hears,
@@ -91,7 +87,6 @@ impl NodeRequest {
     pub(crate) fn tab(&mut self) -> Option<&mut Tab> {
         match self {
             NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.tab.as_mut(),
-            NodeRequest::Relay { tab, .. } => tab.as_mut(),
             _ => None,
         }
     }
@@ -101,8 +96,7 @@ impl NodeRequest {
         match self {
             NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.priority,
             NodeRequest::Fill(fill) => fill.priority,
-            NodeRequest::Relay { priority, .. } => *priority,
-            NodeRequest::FollowRelay => Priority::Move,
+            NodeRequest::FollowRelay | NodeRequest::ToRelay(_) => Priority::Move,
             NodeRequest::CommitTimes(_) | NodeRequest::ChangeShapes(_) | NodeRequest::Describe(_) => {
                 Priority::Resume
             }

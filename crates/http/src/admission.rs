@@ -11,13 +11,13 @@ use sv_serve::{Chunk, FirstSync, Handle, Received, Refusal, Resumption, Serve, S
 use tokio::time::{Instant, sleep};
 
 use crate::access::crossing::{Crossings, check_outside};
-use crate::access::gate::Gate;
 use crate::access::holder::Holder;
 use crate::access::newcomers::PrimaryConfirmed;
 use crate::access::offset_age::OffsetAges;
-use crate::access::quota::Meter;
-use crate::access::rules::Grant;
-use crate::channel::names::ClientNames;
+use crate::access::quota::{Meter, Quotas};
+use crate::access::term::Terms;
+use crate::access::warrant::Grant;
+use crate::config::Config;
 use crate::pages::{PageMemory, PageReader};
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
@@ -27,30 +27,37 @@ const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 /// A client that makes every offset itself is refused after each first sync, and must not repeat those at full speed.
 const BARE_OFFSET_PAUSE: Duration = Duration::from_secs(1);
 
-/// All that a protocol needs of a node that has the serve role.
+/// All that a protocol needs of a worker.
 pub struct Admission {
-    pub gate: Arc<Gate>,
     pub serve: Serve,
-    pub offset_ages: OffsetAges,
-    pub client_names: ClientNames,
+    pub node: Arc<NodeMemory>,
     crossings: Crossings,
     primary_confirmed: PrimaryConfirmed,
-    /// It turns true when the node shuts down, and every live response must end.
-    page_memory: Arc<PageMemory>,
+}
+
+/// What the workers of a node share.
+pub struct NodeMemory {
+    pub offset_ages: OffsetAges,
+    pub quotas: Quotas,
+    pub terms: Terms,
+    pages: Arc<PageMemory>,
+}
+
+impl NodeMemory {
+    pub fn new(config: &Config) -> Arc<NodeMemory> {
+        let offset_ages = OffsetAges::open(config.offset_ages_file.clone());
+        let pages = PageMemory::new(config.first_sync_bytes, config.page_bytes);
+        Arc::new(NodeMemory { offset_ages, quotas: Quotas::new(), terms: Terms::default(), pages })
+    }
 }
 
 impl Admission {
-    pub fn new(gate: Arc<Gate>, serve: Serve) -> Admission {
-        let offset_ages = OffsetAges::open(gate.config.offset_ages_file.clone());
-        let page_memory = PageMemory::new(gate.config.first_sync_bytes, gate.config.page_bytes);
+    pub fn new(serve: Serve, node: Arc<NodeMemory>) -> Admission {
         Admission {
-            page_memory,
-            offset_ages,
-            client_names: ClientNames::default(),
+            serve,
+            node,
             crossings: Crossings::default(),
             primary_confirmed: PrimaryConfirmed::default(),
-            gate,
-            serve,
         }
     }
 
@@ -60,15 +67,16 @@ impl Admission {
         at: Position,
         grant: Option<&Grant>,
     ) -> PageReader {
-        let (memory, user) = (self.page_memory.clone(), grant.map(|grant| grant.user.clone()));
+        let (memory, user) = (self.node.pages.clone(), grant.map(|grant| grant.user.clone()));
         PageReader { memory, subscription: subscription.clone(), at, after: None, user }
     }
 
     /// The earliest offset that a token may bring, if there is a bound. Call it before giving a client its first offset
     /// too, so that the offset will be accepted.
     pub fn earliest_offset(&self, subscription: &Subscription, grant: Option<&Grant>) -> Option<Position> {
-        let max_age = grant.and_then(|_| self.gate.access.max_offset_age())?;
-        Some(self.offset_ages.earliest(max_age, subscription.identity().epoch, subscription.head()))
+        let max_age = grant?.max_offset_age?;
+        self.node.offset_ages.note_bound(max_age);
+        Some(self.node.offset_ages.earliest(max_age, subscription.identity().epoch, subscription.head()))
     }
 
     /// Call it before choosing the position at which a new stream's handle is sealed. A node is behind Postgres, so its
@@ -111,7 +119,7 @@ impl Admission {
         };
         let is_recent = |(holder, age): (&Holder, _)| holder.was_given_within(age, handle, place);
         if self.earliest_offset(subscription, grant).is_some_and(|earliest| offset < earliest)
-            && !holder.zip(self.gate.access.max_offset_age()).is_some_and(is_recent)
+            && !holder.zip(grant.and_then(|it| it.max_offset_age)).is_some_and(is_recent)
         {
             return Err(Refusal::Refetch("offset_age"));
         }

@@ -10,6 +10,7 @@
 //! | `shared_rows` | The encoded rows that many first syncs have in common. |
 //! | `pages` | Reading the pages of first syncs, in bounded memory. |
 //! | `admission` | Whether a client may go on from where it says that it is. |
+//! | `link` | Carries authorised requests to the `workers`, here or on an edge's serve nodes, and finished bytes back. |
 //! | `electric` | Electric's protocol, which `docs/protocol.md` describes from outside. |
 //! | `channel` | Many shapes on one connection, at one position: `docs/protocol.md`. |
 //! | `server` | The listener, HTTP/1 and HTTP/2, and the routing of requests. |
@@ -21,11 +22,14 @@ mod admission;
 mod channel;
 mod config;
 mod electric;
+mod link;
 mod pages;
 mod server;
 mod shared_rows;
 mod stream;
 mod transport;
+mod upstream;
+mod workers;
 
 pub use access::error::AccessError;
 pub use access::in_force::{LoadedShapes, ShapesInForce, Withheld};
@@ -37,9 +41,14 @@ pub use access::shapes_file::ShapesFile;
 pub use access::tokens::{Keys, Tokens};
 pub use channel::local::{LocalChannel, LocalChannels};
 pub use config::Config;
+pub use link::edge::Edge;
+pub use link::placement::Supply;
+pub use link::relay::Relay;
 pub use server::api::{Health, Node};
 pub use server::listener::Server;
 pub use server::local::LocalServer;
 pub use server::status::{StatusError, fetch_status};
 pub use stream::handle::{parse as parse_handle, text as handle_text};
 pub use transport::socket::{Tls, TlsError, listen};
+pub use upstream::Upstream;
+pub use workers::Workers;

@@ -39,7 +39,6 @@ pub struct ShapeName {
     pub name: String,
     pub file: FileId,
     /// Whether it was asked for by an edge. The edge decides whether to serve it, since their files may differ.
-    #[serde(skip)]
     pub is_relayed: bool,
 }
 

@@ -13,7 +13,7 @@ use crate::format::packed;
 use crate::{Position, Transaction};
 
 /// A hash of the last commit at or before a position. It depends only on Postgres's log, so every node has the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Witness(u64);
 
 impl Witness {

@@ -1,20 +1,19 @@
-//! Between an edge and the serve nodes behind it. Only the serve role understands the messages.
+//! Between an edge and the serve nodes behind it. Only the HTTP layer understands the messages.
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
-use crate::{NodeId, Outage, Priority, Tab};
+use crate::{NodeId, Outage};
 
 /// A serve node, as edges see it.
 #[async_trait]
 pub trait Relay: Send + Sync + 'static {
-    /// Opens a session, which lasts as long as the stream. A message is made only when the stream is polled, so a slow
-    /// edge has no queue.
+    /// Opens a link, which lasts as long as the stream. A message is made only when the stream is polled.
     fn follow(&self) -> BoxStream<'static, Bytes>;
 
-    /// The tab is charged for what the source reads for the request.
-    async fn answer(&self, request: Bytes, tab: Option<Tab>) -> Bytes;
+    /// Takes a message that goes the other way. Returns nothing, or else why it has been refused.
+    async fn receive(&self, message: Bytes) -> Bytes;
 }
 
 /// An edge's way to all the [`Relay`]s.
@@ -31,12 +30,6 @@ pub trait Relays: Send + Sync + 'static {
     /// It fails soon if the node is dead, paused or cut off.
     fn follow(&self, node: NodeId) -> BoxStream<'static, Result<Bytes, Outage>>;
 
-    /// No call waits behind one of a lower priority, and nor does [`Relays::follow`].
-    async fn request(
-        &self,
-        node: NodeId,
-        priority: Priority,
-        request: Bytes,
-        tab: Option<Tab>,
-    ) -> Result<Bytes, Outage>;
+    /// Carries a message to [`Relay::receive`].
+    async fn send(&self, node: NodeId, message: Bytes) -> Result<Bytes, Outage>;
 }

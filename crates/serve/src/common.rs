@@ -1,14 +1,12 @@
 //! What all the workers of a node have in common, because it is the node's own or does not depend on a worker's position.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use sv_engine::Usage;
-use sv_model::{Epoch, Position, SourceHistory};
-use sv_ports::{Ingest, IngestError, Room, SharedReading, SourceSnapshot, Store};
+use sv_model::{Position, SourceHistory};
+use sv_ports::{Ingest, IngestError, Log, Room, SharedReading, SourceSnapshot, Store};
 use tokio::sync::Semaphore;
 
 use crate::collations::CollationCache;
@@ -17,7 +15,6 @@ use crate::config::Config;
 use crate::held_pages::HeldPages;
 use crate::lane::Frontier;
 use crate::named_shapes::ShapesJudge;
-use crate::refusal::Refusal;
 use crate::reports::Reports;
 
 /// Nobody is waiting for these, and each may have the source fill new groups.
@@ -26,13 +23,9 @@ const CONCURRENT_LONG_FILTERS: usize = 2;
 /// The memory for the large rows that have been read for first syncs, and that an engine has not finished with.
 pub(crate) const LARGE_ROWS_BYTES: usize = 256 << 20;
 
-/// [`sv_ports::Log::current_epoch`], which an edge asks a serve node for.
-pub(crate) type CurrentEpoch =
-    Box<dyn Fn() -> BoxFuture<'static, Result<Option<Epoch>, Refusal>> + Send + Sync>;
-
 pub(crate) struct Common {
     pub config: Config,
-    pub current_epoch: CurrentEpoch,
+    pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
     pub ingest: Arc<dyn Ingest>,
     pub source_head: SharedReading<Result<Position, IngestError>>,
@@ -41,12 +34,10 @@ pub(crate) struct Common {
     pub collations: Arc<CollationCache>,
     pub column_leases: ColumnLeases,
     pub shapes_judge: OnceLock<Arc<dyn ShapesJudge>>,
-    /// A position by which the log had brought the judge's catalog.
+    /// A position by which the log had brought the named shapes that the judge has, here or on an edge.
     pub judged_at: Frontier,
     /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
     pub awaited: Frontier,
-    /// Whether the process fails its health check.
-    pub is_failing: AtomicBool,
     pub held_pages: HeldPages,
     pub large_rows: Arc<Room>,
     /// The turns of clients that stay connected, and are being moved to better access paths.
@@ -60,7 +51,7 @@ pub(crate) struct Common {
 impl Common {
     pub fn new(
         config: Config,
-        current_epoch: CurrentEpoch,
+        log: Arc<dyn Log>,
         store: Arc<dyn Store>,
         ingest: Arc<dyn Ingest>,
     ) -> Arc<Common> {
@@ -69,7 +60,7 @@ impl Common {
             held_pages: HeldPages::new(config.buffer_bytes),
             usages: (0..config.workers).map(|_| Mutex::default()).collect(),
             config,
-            current_epoch,
+            log,
             store,
             ingest,
             source_head: SharedReading::new(Duration::ZERO),
@@ -79,7 +70,6 @@ impl Common {
             shapes_judge: OnceLock::new(),
             judged_at: Frontier::default(),
             awaited: Frontier::default(),
-            is_failing: AtomicBool::new(false),
             large_rows: Arc::new(Room::new(LARGE_ROWS_BYTES)),
             path_changes: Semaphore::new(CONCURRENT_PATH_CHANGES),
             long_filters: Arc::new(Semaphore::new(CONCURRENT_LONG_FILTERS)),

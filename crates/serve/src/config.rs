@@ -50,8 +50,6 @@ pub struct Config {
     /// After this long without a batch, the node takes itself to be cut off from the log. Its clients stay
     /// while the store hears nothing either, and this much longer.
     pub silence: Duration,
-    /// Has an edge keep each subscription live on a second node, so that a failover plans and reads nothing.
-    pub spares: bool,
     /// The engine's thresholds. Its limits are ignored, in favour of those above.
     pub tuning: Tuning,
     /// The most workers that the node may have.
@@ -86,7 +84,6 @@ impl Default for Config {
             retention: Duration::from_secs(24 * 3600),
             resume_grace: Duration::from_secs(30),
             resume_bytes: 8 << 20,
-            spares: true,
             silence: Duration::from_secs(6),
             tuning,
             workers: 1,

@@ -1,6 +1,6 @@
 //! The feeds' side of a node: what its clients know of the log, and the ways to wait for it.
 //!
-//! It sees no rows and no engine. A serve node's driver keeps it up to date, and so do an edge's links.
+//! It sees no rows and no engine. The driver keeps it up to date.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,11 +22,9 @@ use crate::hearing::{self, Hearing};
 use crate::kept_shape::Dictionaries;
 use crate::lane::{Frontier, Lane};
 use crate::named_shapes::NamedShapes;
-use crate::outbox::{Outbox, Outboxes};
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
 use crate::registry::Registry;
-use crate::wire::Place;
 use crate::witnesses::{KnownCommits, Witnesses};
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
@@ -52,15 +50,11 @@ pub(crate) struct Front {
     at_ticks: [Frontier; 2],
     /// How far every client should be by now. It is beyond the log while the node itself is late.
     due: Frontier,
-    /// How many reads have failed through a fault, here or on an edge's nodes.
-    pub failed_reads: AtomicU64,
     /// Whether a query has been asked for since this was last cleared.
     pub has_arrival: AtomicBool,
     /// When it last refused a query because the views had no room.
     pub lacked_room: Mutex<Option<Instant>>,
-    pub is_edge: AtomicBool,
     pub commits: Mutex<Commits>,
-    pub outboxes: Outboxes,
     pub hearing: Hearing,
     pub recent: RecentFrontiers,
     pub witnesses: Witnesses,
@@ -92,16 +86,13 @@ impl Front {
             scheduler: Scheduler::new(2 * config.tuning.turn.get(), 4 * config.tuning.turn.get()),
             forms: Forms::default(),
             common,
-            outboxes: Outboxes::default(),
             registry: RwLock::default(),
             progress: watch::Sender::new(None),
             frontier: Frontier::default(),
             at_ticks: Default::default(),
             due: Frontier::default(),
-            failed_reads: AtomicU64::new(0),
             has_arrival: AtomicBool::new(false),
             lacked_room: Mutex::default(),
-            is_edge: AtomicBool::new(false),
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
@@ -132,35 +123,17 @@ impl Front {
         self.recent.forget();
         self.due.set(Position::default());
         self.witnesses.start(commits);
-        self.move_to(epoch, Mark::whole(position), |commits| {
-            commits.forget();
-            self.outboxes.break_all();
-        });
+        self.move_to(epoch, Mark::whole(position), Commits::forget);
         self.hearing.note(false);
     }
 
-    /// Call it once the batch's catalog has been published and its commits noted, and before any tail or lane gets as far as the batch.
+    /// Call it once the batch's catalog has been published and its commits noted, and before any tail or lane gets as far
+    /// as the batch.
     pub fn advance(&self, batch: &Batch) {
         self.move_to(batch.epoch, batch.to, |commits| {
             commits.note(batch);
-            self.outboxes.note(batch);
         });
         self.hearing.note(true);
-    }
-
-    /// Goes on from later in the same history. The store has the times of the commits in between.
-    pub fn skip_to(&self, epoch: Epoch, mark: Mark) {
-        self.witnesses.known().skip_to(mark.frontier());
-        self.move_to(epoch, mark, Commits::forget);
-    }
-
-    /// An outbox that is given all of the log after the place. There is none until the node has started.
-    pub fn open_outbox(&self) -> Option<(Arc<Outbox>, Place)> {
-        let _no_batch_meanwhile = self.commits.lock();
-        let ((epoch, mark), registry) = (self.progress.get()?, self.registry.read());
-        let place =
-            Place { epoch, mark, catalog: registry.catalog.clone(), catalog_since: registry.catalog_since };
-        (epoch == registry.epoch).then(|| (self.outboxes.open(), place))
     }
 
     fn move_to(&self, epoch: Epoch, mark: Mark, change: impl FnOnce(&mut Commits)) {
@@ -179,7 +152,6 @@ impl Front {
             let mut commits = self.commits.lock();
             commits.tick(self.frontier());
             self.due.set(match PROMISED_DELAY.checked_sub(log_lag) {
-                // The timeline starts afresh when an edge skips some commits, and what was due stays so.
                 Some(age) => (commits.timeline.position_ago(age, Position::default()))
                     .unwrap_or(self.due.get().min(self.frontier())),
                 None => Position(u64::MAX),
@@ -194,7 +166,6 @@ impl Front {
 
     /// Clients may be waiting for it, and that is no absence of theirs.
     pub fn note_failed_read(&self) {
-        self.failed_reads.fetch_add(1, Relaxed);
         self.recent.forget();
     }
 
@@ -270,7 +241,7 @@ impl Front {
             target = target.into_iter().chain(self.ingest.confirmed_head().await.ok()).min();
             if let Some(target) = target
                 && self.wait(HEAD_INTERVAL, |_, mark| mark.frontier() >= target).await.is_ok()
-                && (self.current_epoch)().await.is_ok_and(|current| current == self.epoch())
+                && self.log.current_epoch().await.is_ok_and(|current| current == self.epoch())
             {
                 return;
             }
@@ -315,7 +286,7 @@ impl Front {
 
     /// A refetch is only ordered by a node that is in the current history, since it names the next handle.
     async fn confirm(&self, epoch: Epoch) -> Result<(), Refusal> {
-        let current = (self.current_epoch)().await?;
+        let current = self.log.current_epoch().await?;
         if current == Some(epoch) {
             return Ok(());
         }

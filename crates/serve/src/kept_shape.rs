@@ -33,10 +33,16 @@ impl KeptShape {
 
 /// By the digest of the plan.
 #[derive(Default)]
-pub(crate) struct Dictionaries(Mutex<BTreeMap<Digest, Arc<[u8]>>>);
+pub struct Dictionaries(Mutex<BTreeMap<Digest, Arc<[u8]>>>);
 
 impl Dictionaries {
-    pub fn keep(&self, plan: Digest, shape: &Shape) -> KeptShape {
+    /// For a shape that has yet to be given a plan.
+    pub fn keep_by_text(&self, shape: &Shape) -> KeptShape {
+        let text = blake3::hash(shape.filter.as_ref().unwrap_or(&shape.table).as_bytes());
+        self.keep(*text.as_bytes().first_chunk().expect("32 bytes"), shape)
+    }
+
+    pub(crate) fn keep(&self, plan: Digest, shape: &Shape) -> KeptShape {
         let encoded = postcard::to_stdvec(shape).expect("plain data encodes");
         let dictionary = {
             let mut all = self.0.lock();

@@ -14,8 +14,6 @@
 //! The role keeps nothing that matters. A client is a [`Feed`], which is only a place in a stream, so it can go on
 //! from there on any node. `admission` judges the handle that it brings, and `hearing` decides whether it would be
 //! better off on another node. A [`Channel`] merges the feeds of one client's shapes.
-//!
-//! The `edge` role is the feeds' side alone. Its tails are filled by other nodes' [`Relay`]s, over the `wire`.
 
 mod admission;
 mod capacity;
@@ -28,7 +26,6 @@ mod common;
 mod config;
 mod delays;
 mod driver;
-mod edge;
 mod feed;
 mod fetches;
 mod forms;
@@ -43,7 +40,6 @@ mod named_shapes;
 mod narrowed;
 mod narrowing;
 mod node;
-mod outbox;
 mod path_change;
 mod per_plan;
 mod planner;
@@ -51,7 +47,6 @@ mod reads;
 mod recent;
 mod refusal;
 mod registry;
-mod relay;
 mod replanning;
 mod reports;
 mod requests;
@@ -70,7 +65,6 @@ mod tail_writer;
 mod templates;
 mod timeline;
 mod upkeep;
-mod wire;
 mod witnesses;
 mod workers;
 
@@ -78,16 +72,14 @@ pub use admission::{FirstSync, Handle, Receipt, Received, Rejection, Resumption,
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;
-pub use edge::Supply;
 pub use feed::Feed;
 pub use front::PROMISED_DELAY;
-pub use kept_shape::KeptShape;
+pub use kept_shape::{Dictionaries, KeptShape};
 pub use lag::{Lag, Overload, Stall};
-pub use named_shapes::ShapesJudge;
+pub use named_shapes::{ShapesJudge, WITHDRAWN};
 pub use path_change::PathChange;
 pub use per_plan::PerPlan;
 pub use refusal::Refusal;
-pub use relay::Relay;
 pub use requests::SyncPage;
 pub use scans::ScanPolicy;
 pub use serve::{Serve, Status};

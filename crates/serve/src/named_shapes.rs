@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::refusal::Refusal;
 
 /// The client's next request is judged by the new definition.
-pub(crate) const WITHDRAWN: Refusal = Refusal::Unavailable("the shape's definition has just changed");
+pub const WITHDRAWN: Refusal = Refusal::Unavailable("the shape's definition has just changed");
 const PERIOD: Duration = Duration::from_secs(1);
 /// A shape's first delivery in each period is timed, and then one in this many.
 const DELIVERIES_PER_SAMPLE: u64 = 64;

@@ -1,4 +1,4 @@
-//! The engine's side of a worker, which an edge does not have.
+//! The engine's side of a worker.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::{Mutex, RwLock};
 use sv_engine::{TICK, Usage};
 use sv_model::{Catalog, ColumnId, Epoch};
-use sv_ports::{Log, Store};
+use sv_ports::Store;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -26,7 +26,6 @@ type Errand = Box<dyn FnOnce(&mut State) + Send>;
 pub(crate) struct Node {
     pub number: usize,
     pub front: Arc<Front>,
-    pub log: Arc<dyn Log>,
     /// A busy driver holds it nearly all the time, so others go through [`Node::with_state`].
     pub state: RwLock<State>,
     /// What clients have asked for, which the driver has yet to give the engine.
@@ -49,14 +48,13 @@ impl std::ops::Deref for Node {
 }
 
 impl Node {
-    pub fn new(number: usize, front: Arc<Front>, log: Arc<dyn Log>, rows: Arc<dyn Store>) -> Node {
+    pub fn new(number: usize, front: Arc<Front>, rows: Arc<dyn Store>) -> Node {
         let requests = Arc::<Requests>::default();
         Node {
             gateway: Gateway::new(rows, front.config.lease, front.large_rows.clone()),
             state: RwLock::new(State::new(front.clone(), requests.clone())),
             number,
             front,
-            log,
             requests,
             errands: Inbox::default(),
             has_ended_scans: AtomicBool::new(false),

@@ -10,7 +10,14 @@ use sv_model::{Catalog, Epoch, Position, SourceHistory};
 use sv_query::{Digest, Shape};
 
 use crate::shared::Shared;
-use crate::wire::Paths;
+
+/// The access paths on which a subscription is wanted.
+#[derive(Clone)]
+pub(crate) enum Paths {
+    Best,
+    Except(Vec<u64>),
+    Exactly(u64),
+}
 
 #[derive(Default)]
 pub(crate) struct Registry {

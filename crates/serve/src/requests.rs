@@ -1,4 +1,4 @@
-//! What the feeds' side asks of whoever fills a subscription's tail: a worker of the engine, or an edge's links.
+//! What the feeds' side asks of the engine.
 
 use std::sync::Arc;
 

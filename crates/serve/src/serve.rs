@@ -1,19 +1,17 @@
 //! The serve role's public face.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sv_engine::{Part, TICK, Usage};
 use sv_model::{Catalog, Epoch, Incarnation, Position};
-use sv_ports::{Ingest, Log, Relays, Store};
+use sv_ports::{Ingest, Log, Store};
 use sv_query::Shape;
-use tokio::task::{JoinHandle, JoinSet};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
 use crate::config::Config;
-use crate::edge::{Edge, Supply};
 use crate::front::{Front, PATIENCE};
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
@@ -21,11 +19,9 @@ use crate::named_shapes::{ShapesJudge, WITHDRAWN};
 use crate::narrowed::Host;
 use crate::node::Node;
 use crate::refusal::Refusal;
-use crate::registry::name_of;
+use crate::registry::{Paths, name_of};
 use crate::shared::Shared;
-use crate::source_snapshots::SourceSnapshots;
 use crate::subscription::Subscription;
-use crate::wire::Paths;
 use crate::workers::{Seat, Worker, Workers};
 
 #[derive(Clone, Debug)]
@@ -36,20 +32,13 @@ pub struct Status {
     pub view_bytes: usize,
 }
 
-/// One worker of a serve node, or an edge. Workers are at different positions, so all of one client's calls must go to the
+/// One worker of a serve node. Workers are at different positions, so all of one client's calls must go to the
 /// same `Serve`. [`Serve::place`] finds it. The methods that say so describe the whole node, whichever worker is asked.
 #[derive(Clone)]
 pub struct Serve {
     front: Arc<Front>,
-    source: Source,
-    snapshots: Arc<SourceSnapshots>,
-}
-
-/// What fills the tails.
-#[derive(Clone)]
-enum Source {
-    Engine(Arc<Workers>, Seat),
-    Edge(Arc<Edge>, #[expect(dead_code, reason = "they end when it is dropped")] Arc<JoinSet<Infallible>>),
+    workers: Arc<Workers>,
+    seat: Seat,
 }
 
 impl Front {
@@ -78,66 +67,37 @@ impl Serve {
     }
 
     fn at(workers: &Arc<Workers>, seat: Seat) -> Serve {
-        let Worker { host, snapshots, .. } = &**workers.get(*seat);
-        Serve {
-            front: host.node.front.clone(),
-            snapshots: snapshots.clone(),
-            source: Source::Engine(workers.clone(), seat),
-        }
+        Serve { front: workers.get(*seat).host.node.front.clone(), workers: workers.clone(), seat }
+    }
+
+    fn own(&self) -> &Worker {
+        self.workers.get(*self.seat)
     }
 
     /// The worker for a user, or for whatever else the hash is of. It is the same one for as long as any clone of the answer
     /// lives, and for longer than subscriptions linger after that.
     pub fn place(&self, hash: u64) -> Serve {
-        match &self.source {
-            Source::Engine(workers, _) => Serve::at(workers, workers.place(hash)),
-            Source::Edge(..) => self.clone(),
-        }
+        Serve::at(&self.workers, self.workers.place(hash))
     }
 
     /// Runs a task on this worker's thread, where its calls to the worker meet no contended lock. Any thread may call a
     /// worker, but then each change wakes a second thread.
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
-        match &self.source {
-            Source::Engine(workers, seat) => workers.get(**seat).runtime.spawn(task),
-            Source::Edge(..) => tokio::spawn(task),
-        }
+        self.own().runtime.spawn(task)
     }
 
     /// This worker's number, from zero.
     pub fn worker(&self) -> usize {
-        if let Source::Engine(_, seat) = &self.source { **seat } else { 0 }
-    }
-
-    /// The same for the edge role, which takes its subscriptions from serve nodes.
-    pub fn start_edge(
-        config: Config,
-        relays: Arc<dyn Relays>,
-        store: Arc<dyn Store>,
-        ingest: Arc<dyn Ingest>,
-    ) -> Serve {
-        let edge = Edge::new(config, relays, store, ingest);
-        let (mut tasks, front, snapshots) =
-            (JoinSet::new(), edge.front.clone(), Arc::<SourceSnapshots>::default());
-        front.is_edge.store(true, Relaxed);
-        tasks.spawn(edge.clone().run());
-        tasks.spawn(front.clone().keep_hearing());
-        tasks.spawn(snapshots.clone().run(front.clone()));
-        Serve { front, source: Source::Edge(edge, Arc::new(tasks)), snapshots }
-    }
-
-    pub fn is_edge(&self) -> bool {
-        matches!(self.source, Source::Edge(..))
+        *self.seat
     }
 
     /// Those of all the node's workers.
     fn nodes(&self) -> impl Iterator<Item = &Node> {
-        let workers = if let Source::Engine(workers, _) = &self.source { Some(workers) } else { None };
-        workers.into_iter().flat_map(|workers| workers.iter()).map(|worker| &*worker.host.node)
+        self.workers.iter().map(|worker| &*worker.host.node)
     }
 
     fn fronts(&self) -> impl Iterator<Item = &Front> {
-        self.nodes().map(|node| &*node.front).chain(self.is_edge().then_some(&*self.front))
+        self.nodes().map(|node| &*node.front)
     }
 
     /// Fails with the reason while this worker is starting, is cut off from the log, or is catching up after either.
@@ -150,30 +110,20 @@ impl Serve {
         self.fronts().try_for_each(Front::health)
     }
 
-    /// How late the node is. An edge has no engine, and so no lag.
-    pub fn lag(&self) -> Option<Lag> {
-        self.nodes().map(Node::lag).reduce(Lag::with)
+    /// How late the node is.
+    pub fn lag(&self) -> Lag {
+        self.nodes().map(Node::lag).reduce(Lag::with).expect("there is a worker")
     }
 
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,
     /// since the other nodes may be just as busy.
     pub fn overload(&self) -> Option<Overload> {
-        self.lag()?.overload()
+        self.lag().overload()
     }
 
     /// Says so, if the clients of even one subscription have been waiting for their changes for several seconds.
     pub fn stall(&self) -> Option<Stall> {
-        self.lag()?.stall
-    }
-
-    /// Takes the verdict of the process's health check, which is passed on to the edges.
-    pub fn note_verdict(&self, is_healthy: bool) {
-        self.front.is_failing.store(!is_healthy, Relaxed);
-    }
-
-    /// How an edge's serve nodes are doing. A serve node has none.
-    pub fn supply(&self) -> Option<Supply> {
-        if let Source::Edge(edge, _) = &self.source { Some(edge.supply()) } else { None }
+        self.lag().stall
     }
 
     /// Whether a client has asked the node for a query since the last call.
@@ -224,8 +174,7 @@ impl Serve {
 
     /// A shape in a tenth of its memory, for a client that stays connected and has yet to be given a plan.
     pub fn keep(&self, shape: &Shape) -> KeptShape {
-        let text = blake3::hash(shape.filter.as_ref().unwrap_or(&shape.table).as_bytes());
-        self.front.dictionaries.keep(*text.as_bytes().first_chunk().expect("32 bytes"), shape)
+        self.front.dictionaries.keep_by_text(shape)
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
@@ -234,20 +183,23 @@ impl Serve {
 
     /// The latest catalog that the node has received. The judge of named shapes has it, and this worker may not yet.
     pub fn newest_catalog(&self) -> Arc<Catalog> {
-        if let Source::Engine(workers, _) = &self.source {
-            workers.log.newest_catalog()
-        } else {
-            self.catalog()
-        }
+        self.workers.log.newest_catalog()
+    }
+
+    /// This worker's, with its epoch and the position from which it holds. There is none until the node has started.
+    pub fn dated_catalog(&self) -> Option<(Epoch, Position, Arc<Catalog>)> {
+        self.epoch()?;
+        let registry = self.front.registry.read();
+        Some((registry.epoch, registry.catalog_since, registry.catalog.clone()))
+    }
+
+    pub fn frontier(&self) -> Position {
+        self.front.frontier()
     }
 
     /// Call it once, before any named shape is served.
     pub fn judge_shapes_by(&self, judge: Arc<dyn ShapesJudge>) {
-        if let Source::Engine(workers, _) = &self.source {
-            return workers.log.judge_shapes_by(judge);
-        }
-        let registry = self.front.registry.read();
-        self.front.shapes_judge.get_or_init(|| judge).take_catalog(&registry.catalog);
+        self.workers.log.judge_shapes_by(judge);
     }
 
     pub fn epoch(&self) -> Option<Epoch> {
@@ -257,11 +209,8 @@ impl Serve {
     /// Of the whole node. Its position is that of the worker that is furthest behind.
     pub fn status(&self) -> Status {
         let usage: Usage = self.nodes().map(Node::usage).sum();
-        let (mut subscriptions, view_bytes) =
+        let (subscriptions, view_bytes) =
             (usage[Part::Subscriptions], usage[Part::Views] + usage[Part::PrivateViews]);
-        if let Source::Edge(edge, _) = &self.source {
-            subscriptions = edge.subscriptions();
-        }
         let places = self.fronts().map(|front| front.progress.get());
         let (epoch, mark) =
             places.min_by_key(|place| place.map(|(epoch, mark)| (epoch.number, mark))).flatten().unzip();
@@ -356,7 +305,8 @@ impl Serve {
     /// before the node started or the tables joined. It seldom waits, and gives up after a few seconds.
     pub async fn await_snapshot(&self, subscription: &Subscription) {
         let joined = subscription.plan().tables.iter().map(|table| table.schema_version).max();
-        self.snapshots
+        self.own()
+            .snapshots
             .await_needed(&self.front, subscription.identity().epoch, joined.unwrap_or_default())
             .await;
     }
@@ -376,9 +326,9 @@ impl Serve {
             self.health()?;
             Box::pin(front.hearing.unless_let_go(front.pass(epoch, judged_at))).await?;
         }
-        if let (Source::Engine(workers, seat), Some(_)) = (&self.source, &shape.narrowing)
+        if shape.narrowing.is_some()
             && self.front.config.derives_narrowed_queries
-            && let Some(derived) = Box::pin(self.narrow(&workers.get(**seat).host, shape)).await?
+            && let Some(derived) = Box::pin(self.narrow(&self.own().host, shape)).await?
         {
             return Ok(derived);
         }
@@ -391,10 +341,7 @@ impl Serve {
         }
         self.front.has_arrival.store(true, Relaxed);
         self.front.refuse_withdrawn(shape)?;
-        let known = match &self.source {
-            Source::Engine(..) => self.front.registry.read().find_on(name_of(shape), &paths),
-            Source::Edge(edge, _) => edge.known(name_of(shape), &paths),
-        };
+        let known = self.front.registry.read().find_on(name_of(shape), &paths);
         let shared = match known {
             None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
             known => known,
@@ -404,11 +351,7 @@ impl Serve {
     }
 
     async fn make(&self, shape: &Shape, paths: Paths) -> Result<Option<Arc<Shared>>, Refusal> {
-        let name = name_of(shape);
-        let Host { node, planner, .. } = match &self.source {
-            Source::Edge(edge, _) => return edge.subscribe(name, shape, paths).await,
-            Source::Engine(workers, seat) => &*workers.get(**seat).host,
-        };
+        let (name, Host { node, planner, .. }) = (name_of(shape), &*self.own().host);
         match paths {
             Paths::Best => {
                 if node.has_ended_scans.load(Relaxed) {

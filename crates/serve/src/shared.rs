@@ -9,13 +9,12 @@ use std::task::Context;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use sv_engine::{Identity, SubscriptionId};
-use sv_model::{Arrangement, Catalog, Lineage, Position};
+use sv_model::{Catalog, Lineage, Position};
 use sv_query::Plan;
 use tokio::sync::Notify;
 
 use crate::kept_shape::KeptShape;
 use crate::named_shapes::Named;
-use crate::outbox::{Key, Outbox};
 use crate::refusal::Refusal;
 use crate::requests::{Inbox, Request};
 use crate::tail::Tail;
@@ -35,8 +34,6 @@ pub(crate) struct Shared {
     /// For its clients it ends with the source's incarnation, so all that it gives is part of this history.
     pub lineage: Arc<Lineage>,
     pub plan: Arc<Plan>,
-    /// On an edge, whose plans have no access paths, the arrangements that the plan reads.
-    pub arrangements: Option<Arc<Vec<Arrangement>>>,
     /// [`Plan::paths_hash`].
     pub paths: u64,
     /// The latest revision of statistics under which planning is known to choose these paths.
@@ -54,8 +51,6 @@ pub(crate) struct Shared {
     changes: AtomicU64,
     /// The channels to wake as well. They stay listed, since waiting anew for each of many shapes would be costly.
     channels: Mutex<Channels>,
-    /// The edges that follow it.
-    outboxes: Mutex<Vec<(Arc<Outbox>, Key, Relayed)>>,
     /// How many requests and feeds refer to it.
     pub clients: AtomicUsize,
     /// Each client sets it, so that upkeep notices those who come and go between its visits.
@@ -84,14 +79,6 @@ pub(crate) struct Weights {
 struct Channels {
     first: Option<Arc<Wakeup>>,
     others: BTreeMap<u64, Arc<Wakeup>>,
-}
-
-/// What an edge is to hear of.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Relayed {
-    Changes,
-    /// Only that the subscription is no longer live.
-    End,
 }
 
 /// A lower bound on the weight of a subscription's rows at a position. It saves counting them for every page of a
@@ -129,8 +116,6 @@ impl Shared {
             identity,
             lineage,
             plan,
-            arrangements: None,
-            outboxes: Mutex::default(),
             paths,
             chosen_at,
             is_usable: OnceLock::new(),
@@ -159,7 +144,6 @@ impl Shared {
         *next.tail.get_mut() = self.change_tail(std::mem::take);
         *next.chosen_at.get_mut() = self.chosen_at.load(Relaxed);
         *next.is_unproved.get_mut() = self.plan.uses_collation_report;
-        next.arrangements = self.arrangements.clone();
         next.shape = self.shape.clone();
         *next.was_used.get_mut() = true;
         Arc::new(next)
@@ -191,7 +175,7 @@ impl Shared {
 
     /// Reads a little of each part that a delivery touches, for [`sv_engine::prefetch`].
     pub fn glance(&self) -> impl Sized + use<> {
-        let locks = [self.tail.is_locked(), self.outboxes.is_locked(), self.channels.is_locked()];
+        let locks = [self.tail.is_locked(), self.channels.is_locked()];
         (locks, self.named.get().is_some(), self.id, self.clients.load(Relaxed), self.changes.load(Relaxed))
     }
 
@@ -203,32 +187,12 @@ impl Shared {
     pub fn change_tail<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
         let mut tail = self.tail.lock();
         self.changes.fetch_add(1, Release);
-        let outcome = change(&mut tail);
-        for (outbox, key, relayed) in self.outboxes.lock().iter() {
-            if *relayed == Relayed::Changes || tail.lane().is_none() {
-                outbox.changed.lock().insert(*key);
-            }
-        }
-        outcome
-    }
-
-    pub fn relay_to(&self, outbox: &Arc<Outbox>, key: Key, relayed: Relayed) {
-        self.stop_relaying_to(outbox, key);
-        let mut outboxes = self.outboxes.lock();
-        outboxes.reserve_exact(1);
-        outboxes.push((outbox.clone(), key, relayed));
-    }
-
-    pub fn stop_relaying_to(&self, outbox: &Arc<Outbox>, key: Key) {
-        self.outboxes.lock().retain(|other| other.1 != key || !Arc::ptr_eq(&other.0, outbox));
+        change(&mut tail)
     }
 
     /// The position from which all the arrangements that it reads have history.
     pub fn history_start(&self, catalog: &Catalog) -> Option<Position> {
-        match &self.arrangements {
-            Some(arrangements) => catalog.start_of_all(arrangements),
-            None => catalog.start_of_all(&self.plan.arrangements()),
-        }
+        catalog.start_of_all(&self.plan.arrangements())
     }
 
     pub fn end(&self, refusal: Refusal) {

@@ -19,7 +19,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use sv_model::{Batch, Catalog, Checkpoint, planted};
-use sv_ports::{Anchor, Log, LogEvent, ResumePoint};
+use sv_ports::{Anchor, LogEvent, ResumePoint};
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 
@@ -62,7 +62,9 @@ impl Place {
     fn pass(&mut self, batch: &Batch) {
         self.point.mark = batch.to;
         self.point.last = batch.transactions.last().map(Anchor::of).or(self.point.last);
-        if let Some(catalog) = catalogs(batch).next_back() {
+        if let Some(catalog) =
+            catalogs(batch).next_back().filter(|_| !planted!("worker-starts-with-an-old-catalog"))
+        {
             self.point.catalog = catalog.clone();
         }
     }
@@ -145,7 +147,6 @@ impl Queue {
 }
 
 pub(crate) struct SharedLog {
-    pub log: Arc<dyn Log>,
     common: Arc<Common>,
     queue: Mutex<Queue>,
     has_grown: Notify,
@@ -153,9 +154,9 @@ pub(crate) struct SharedLog {
 }
 
 impl SharedLog {
-    pub fn new(log: Arc<dyn Log>, common: Arc<Common>) -> Arc<SharedLog> {
+    pub fn new(common: Arc<Common>) -> Arc<SharedLog> {
         let (queue, has_grown, was_read) = Default::default();
-        Arc::new(SharedLog { log, common, queue, has_grown, was_read })
+        Arc::new(SharedLog { common, queue, has_grown, was_read })
     }
 
     pub async fn fill(self: Arc<Self>, mut events: BoxStream<'static, LogEvent>) -> Infallible {
@@ -190,12 +191,9 @@ impl SharedLog {
             }
         };
         let catalog = &end.point.catalog;
-        if let Some(judge) = self.common.shapes_judge.get()
-            && !Arc::ptr_eq(&former, catalog)
-            && has_other_shapes(&former, catalog)
-        {
+        if !Arc::ptr_eq(&former, catalog) && has_other_shapes(&former, catalog) {
             self.common.judged_at.set(end.point.mark.position);
-            judge.take_catalog(catalog);
+            self.common.shapes_judge.get().into_iter().for_each(|judge| judge.take_catalog(catalog));
         }
         queue.events.push_back((Heard { event, commits: end.commits.clone() }, queue.bytes));
         queue.bytes += ENTRY_BYTES + bytes;
@@ -271,7 +269,7 @@ impl Reader {
             else {
                 return Some(None);
             };
-            (number, self.replay) = (found + usize::from(planted!("worker-rejoins-late")), None);
+            (number, self.replay) = (found, None);
         }
         let heard = queue.events.get(number - queue.dropped).map(|(heard, _)| heard.clone());
         queue.cursors.insert(self.worker, number + usize::from(heard.is_some()));
@@ -287,7 +285,7 @@ impl Reader {
         end()?;
         let replay = self.replay.get_or_insert_with(|| {
             metrics::counter!("sharedview_worker_replays_total").increment(1);
-            shared.log.follow(Some(place.point.clone()))
+            shared.common.log.follow(Some(place.point.clone()))
         });
         let LogEvent::Batch(batch) = replay.next().await? else { return None };
         catalogs(&batch).all(|catalog| place.is_in_incarnation_of(catalog)).then_some(())?;

@@ -112,13 +112,6 @@ impl Tail {
         self.since.is_some_and(|since| since <= progress.complete())
     }
 
-    /// All that it has after the position, or after its own start if that is later, and which of the two that is. The
-    /// first delivery may also have earlier events.
-    pub fn deliveries_after(&self, position: Position) -> (Position, Vec<Delivery>) {
-        let first = self.first_after(position);
-        (position.max(self.since.unwrap_or_default()), self.deliveries.range(first..).cloned().collect())
-    }
-
     /// The index of the first delivery that goes beyond the position.
     fn first_after(&self, position: Position) -> usize {
         let has = |(through, _): &Delivery| *through <= position;

@@ -1,4 +1,4 @@
-//! The only way in which anything reaches a feed. An engine has a writer, and so has an edge.
+//! The only way in which anything reaches a feed.
 //!
 //! Events are written before the frontier that covers them. A reader therefore loads the frontier first, and then reads
 //! the tail, and needs no lock but the tail's own.
@@ -155,13 +155,6 @@ impl TailWriter {
         });
     }
 
-    /// Has those who wait for the subscription look at it again, if it has not ended.
-    pub fn prompt(&mut self, id: SubscriptionId) {
-        if self.subscriptions.contains_key(id) {
-            self.change(id, |_| {});
-        }
-    }
-
     /// The subscription is no longer live, so its clients must catch up.
     pub fn fall_behind(&mut self, id: SubscriptionId) {
         self.change(id, |shared| shared.change_tail(|tail| tail.stop()));
@@ -194,10 +187,6 @@ impl TailWriter {
     ) {
         let front = self.front.clone();
         let registry = &mut *front.registry.write();
-        // An edge has no shared log to tell the judge.
-        if front.is_edge.load(Relaxed) && has_other_shapes(&registry.catalog, catalog) {
-            front.shapes_judge.get().into_iter().for_each(|judge| judge.take_catalog(catalog));
-        }
         let is_new_incarnation = catalog.lineage.current() != registry.catalog.lineage.current();
         let has_new_shapes = has_other_shapes(&registry.catalog, catalog);
         if epoch == registry.epoch && (is_new_incarnation || has_new_shapes) {
@@ -230,15 +219,9 @@ impl TailWriter {
         }
     }
 
-    /// Leaves it to the caller to wake the clients of the subscription that has just changed.
-    pub fn take_last_changed(&mut self) -> Arc<Shared> {
-        self.own.to_wake.pop().expect("one has just changed")
-    }
-
     /// Wakes the clients of all the subscriptions that have changed. Call it once the frontiers are published, so that a
     /// channel finds its other shapes as far as the one that woke it.
     pub fn wake_clients(&mut self) {
-        self.front.outboxes.publish(self.front.frontier());
         self.own.to_wake.drain(..).for_each(|shared| shared.wake_clients());
     }
 

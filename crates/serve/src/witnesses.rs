@@ -101,12 +101,6 @@ impl KnownCommits {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// The batches that follow are of the same history, but begin later.
-    pub fn skip_to(&self, after: Position) {
-        let known = &mut *self.0.write();
-        (known.after, known.reached, known.recent) = (after, after, VecDeque::new());
-    }
-
     pub fn note(&self, batch: &Batch) {
         let known = &mut *self.0.write();
         for commit in batch.transactions.iter().map(CommitTime::of) {

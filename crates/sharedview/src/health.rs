@@ -16,11 +16,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sv_cluster::net::{Dialer, NatsOffers};
 use sv_cluster::{Cluster, Links, Punctuality, Relief, Roster};
+use sv_http::{Edge, Supply, Upstream};
 use sv_ingest::{Ingester, Status};
 use sv_jetstream::Nats;
 use sv_log::BatchLog;
 use sv_ports::{Health, Ingest, Log, Outage, Store, StoreCopy};
-use sv_serve::Supply;
+use sv_serve::Serve;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::delay::Delay;
@@ -123,13 +124,13 @@ impl HealthCheck {
                 None => Health::default(),
             };
             // A serve node needs some store node to work, which need not be its own.
-            let ask_store = async || match this.roles.serve {
+            let ask_store = async || match this.roles.serving {
                 Some(_) => store.health().await,
                 None => ask_own_store().await,
             };
-            let ask_shards = async || match (&this.cluster, &this.roles.serve) {
-                (Some(cluster), Some((serve, _))) => {
-                    cluster.peers.health_of_shards(serve.stall().is_some()).await
+            let ask_shards = async || match (&this.cluster, this.roles.upstream()) {
+                (Some(cluster), Some(upstream)) => {
+                    cluster.peers.health_of_shards(upstream.serve().and_then(Serve::stall).is_some()).await
                 }
                 _ => Health::default(),
             };
@@ -166,7 +167,7 @@ impl HealthCheck {
                 .map(|it| it.health.outage.clone().filter(|_| it.has_lasted()));
             let minor = lasting.into_iter().chain([own_failure, self.log.outage()]).flatten();
             let warnings = minor.chain(ingest.health.warnings).map(|outage| outage.to_string());
-            let stall = self.roles.serve.as_ref().and_then(|(serve, _)| serve.stall());
+            let stall = self.roles.serve().and_then(Serve::stall);
             let lateness = [self.delay.lock().warning(), stall.map(|stall| stall.to_string())];
             return Ok(distinct(warnings.chain(lateness.into_iter().flatten()).chain(self.broken_links())));
         }
@@ -207,20 +208,21 @@ impl HealthCheck {
     /// What this node sees for itself. A node that can serve is healthy whatever its other roles are doing, since
     /// load balancers are the ones who ask.
     fn symptom(&self) -> Option<String> {
-        if let Some((serve, _)) = &self.roles.serve {
+        if let Some(upstream) = self.roles.upstream() {
             let lacks_shards =
                 self.cluster.as_ref().is_some_and(|cluster| !cluster.roster.has_seen_every_shard());
             // An overloaded node may also think that it is cut off, because it has no time to listen.
-            let overload = serve.overload().map(|overload| overload.to_string());
-            let refusal =
-                overload.or_else(|| serve.health_of_node().err().map(|refusal| refusal.to_string()));
+            let overload = upstream.serve().and_then(Serve::overload).map(|overload| overload.to_string());
+            let refusal = overload.or_else(|| upstream.health().err().map(|refusal| refusal.to_string()));
             let outdone =
                 (self.relief.is_outdone() || self.relief_from_waits.is_outdone()).then(|| OUTDONE.into());
-            let stall = serve
-                .stall()
+            let stall = upstream
+                .serve()
+                .and_then(Serve::stall)
                 .filter(|_| self.obstructed_for() >= OBSTACLE_TOLERANCE)
                 .map(|stall| stall.to_string());
-            let unsupplied = (serve.supply() == Some(Supply::Failed)).then(|| UNSUPPLIED.into());
+            let unsupplied =
+                (upstream.edge().map(Edge::supply) == Some(Supply::Failed)).then(|| UNSUPPLIED.into());
             let undelivered = stall.or(unsupplied).or(self.delay.lock().of_edge());
             return refusal
                 .or(undelivered)
@@ -253,7 +255,7 @@ impl HealthCheck {
     }
 
     async fn watch_store_catch_up(&self, ingest: &dyn Ingest) {
-        let (Some(store), None) = (&self.roles.store, &self.roles.serve) else { return };
+        let (Some(store), None) = (&self.roles.store, &self.roles.serving) else { return };
         let mut target = None;
         loop {
             // The head is asked for again, since a restore may take the source back before the store gets there.
@@ -270,32 +272,33 @@ impl HealthCheck {
 
     async fn watch_delay(&self) {
         loop {
-            let served = self.roles.serve.as_ref().map(|(serve, _)| serve.status().frontier);
+            let served = self.roles.upstream().map(Upstream::frontier);
             let stored = || Some(self.roles.store.as_ref()?.status().frontier?.1);
             let Health { progress, outage, .. } = self.ingest.lock().health.clone();
             self.delay.lock().note(progress, served.or_else(stored));
-            if let Some(((serve, _), frontier)) = self.roles.serve.as_ref().zip(served) {
+            if let Some((serve, frontier)) = self.roles.serve().zip(served) {
                 let is_held_up = progress.is_none() && matches!(outage, Some(Outage::Delayed(_)));
                 serve.await_source(self.delay.lock().awaited(frontier, is_held_up));
-                let supply = serve.supply();
-                self.delay.lock().note_supply(supply);
             }
+            let supply = self.roles.upstream().and_then(Upstream::edge).map(Edge::supply);
+            self.delay.lock().note_supply(supply);
             sleep(POLL_INTERVAL).await;
         }
     }
 
     async fn trade_clients(&self) {
-        let (Some((serve, _)), Some(ClusterView { nats, .. })) = (&self.roles.serve, &self.cluster) else {
+        let (Some(upstream), Some(ClusterView { nats, .. })) = (self.roles.upstream(), &self.cluster) else {
             return;
         };
-        let [offers, offers_for_waits] = [if serve.is_edge() { "edge" } else { "serve" }, "waits"]
+        let [offers, offers_for_waits] = [if upstream.edge().is_some() { "edge" } else { "serve" }, "waits"]
             .map(|group| NatsOffers::new(nats.client(), nats.prefix(), group));
         let last_arrival = Mutex::new(None);
         let own = || {
-            if serve.take_arrival() {
+            if upstream.take_arrival() {
                 *last_arrival.lock() = Some(Instant::now());
             }
-            let (engine, behind_leader) = (serve.lag().unwrap_or_default(), self.delay.lock().behind_leader);
+            let (engine, behind_leader) =
+                (upstream.serve().map(Serve::lag).unwrap_or_default(), self.delay.lock().behind_leader);
             let lag = engine.of_node().max(behind_leader).max(self.obstructed_for());
             Punctuality { lag, is_healthy: self.verdict().is_ok(), last_arrival: *last_arrival.lock() }
         };
@@ -303,7 +306,7 @@ impl HealthCheck {
             // Those who wait for a locked table would wait as long on any node.
             let is_locked =
                 self.ingest.lock().health.warnings.iter().any(|it| matches!(it, Outage::TableLocked(_)));
-            own().of_clients(serve.lag().and_then(|lag| lag.of_most()).filter(|_| !is_locked))
+            own().of_clients(upstream.serve().and_then(|serve| serve.lag().of_most()).filter(|_| !is_locked))
         };
         tokio::join!(
             self.relief.run(&offers, own),
@@ -312,15 +315,17 @@ impl HealthCheck {
     }
 
     async fn tell_edges(&self) {
-        let (Some((serve, _)), Some(_)) = (&self.roles.serve, &self.cluster) else { return };
+        let (Some(Upstream::Workers(workers)), Some(_)) = (self.roles.upstream(), &self.cluster) else {
+            return;
+        };
         loop {
-            serve.note_verdict(self.verdict().is_ok());
+            workers.note_verdict(self.verdict().is_ok());
             sleep(POLL_INTERVAL / 2).await;
         }
     }
 
     fn is_ingest_only(&self) -> bool {
-        self.roles.serve.is_none() && self.roles.store.is_none()
+        self.roles.serving.is_none() && self.roles.store.is_none()
     }
 
     fn nats_failure(&self) -> Option<String> {

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use sv_http::{Upstream, Workers};
 use sv_ingest::{Ingester, Status};
 use sv_limits::Account;
 use sv_log::BatchLog;
@@ -21,7 +22,7 @@ pub struct Roles {
     pub ingester: Option<Arc<Ingester>>,
     pub store: Option<Arc<StoreNode>>,
     /// The serve or the edge role, and the interface through which it asks the leading ingester to delete shapes.
-    pub serve: Option<(Serve, Arc<dyn Ingest>)>,
+    pub serving: Option<(Upstream, Arc<dyn Ingest>)>,
 }
 
 impl Roles {
@@ -34,11 +35,22 @@ impl Roles {
         let store = start_store(arguments, shards, log.paced(), ingester.clone(), Arc::new(NoPeers)).await?;
         let serve = Serve::start(serve_config(arguments)?, log.clone(), store.clone(), ingester.clone());
         let roles = Roles {
-            serve: Some((serve, ingester.clone())),
+            serving: Some((
+                Upstream::Workers(Workers::start(serve, &http_config(arguments)?)),
+                ingester.clone(),
+            )),
             ingester: Some(ingester.clone()),
             store: Some(store.clone()),
         };
         Ok((roles.clone(), HealthCheck::start(roles, log, None, ingester, store)))
+    }
+
+    pub fn upstream(&self) -> Option<&Upstream> {
+        self.serving.as_ref().map(|(upstream, _)| upstream)
+    }
+
+    pub fn serve(&self) -> Option<&Serve> {
+        self.upstream()?.serve()
     }
 
     /// Whether this process has an ingester, and another holds the replication slot.
@@ -120,7 +132,7 @@ pub async fn start_store(
 }
 
 pub fn serve_config(
-    ServeArguments { limits, http, access, text_order, workers, cluster, .. }: &ServeArguments,
+    ServeArguments { limits, http, access, text_order, workers, .. }: &ServeArguments,
 ) -> Result<sv_serve::Config> {
     let config = sv_serve::Config {
         account: Account::new(limits.memory.map_or_else(crate::process::room_for_serving, Ok)?),
@@ -140,9 +152,34 @@ pub fn serve_config(
         // trimmed.
         lease: http.lease * 3 / 2,
         retention: limits.retention,
-        spares: !cluster.no_spares,
         ..sv_serve::Config::default()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Ok(config.with_workers(workers.map_or(cores, usize::from)))
+}
+
+pub fn http_config(
+    ServeArguments { http, limits, access, data_dir, is_dev, cluster, .. }: &ServeArguments,
+) -> Result<sv_http::Config> {
+    let room = crate::process::room_for_connections(cluster.has(crate::cluster::Role::Store))?;
+    Ok(sv_http::Config {
+        heartbeat: http.heartbeat,
+        channel_heartbeat: http.channel_heartbeat,
+        channel_origins: access.channel_origin.clone(),
+        ticket_lifetime: access.ticket_lifetime,
+        lease: http.lease,
+        request_timeout: http.request_timeout,
+        max_connections: limits.max_connections.map_or(room, |wanted| wanted.min(room)),
+        anonymous_bytes: limits.anonymous_bytes,
+        page_timeout: http.page_timeout,
+        offset_ages_file: data_dir.join("offset-ages.json"),
+        first_sync_bytes: limits.first_sync_bytes,
+        page_bytes: limits.page_bytes,
+        // A client that was given a cached page from before the retained history would only have to refetch.
+        cache_max_age: http.cache_max_age.min(limits.retention / 2),
+        compress: !http.no_compression,
+        allow_delete: access.allow_shape_deletion,
+        named_shapes_only: access.named_shapes_only,
+        local_sites_only: *is_dev,
+    })
 }

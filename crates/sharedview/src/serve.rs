@@ -12,15 +12,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
-use sv_http::{Access, Health, Keys, Server, Tls, Tokens};
+use sv_http::{Access, Health, Keys, Server, Tls, Tokens, Upstream};
 use sv_ports::Ingest;
-use sv_serve::Serve;
 
 use crate::arguments::{ServeArguments, check_secret_length};
 use crate::cluster::{self, Membership, Role};
 use crate::health::HealthCheck;
 use crate::process::DirectoryLock;
-use crate::roles::{Roles, serve_config};
+use crate::roles::{Roles, http_config, serve_config};
 use crate::shapes::keeper::Keeper;
 use crate::shapes::{instructions, record};
 use crate::{data_directory, dev, environment, process, standby, status, telemetry};
@@ -125,32 +124,6 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     Ok(())
 }
 
-fn http_config(
-    ServeArguments { http, limits, access, data_dir, is_dev, cluster, .. }: &ServeArguments,
-) -> Result<sv_http::Config> {
-    let room = process::room_for_connections(cluster.has(cluster::Role::Store))?;
-    Ok(sv_http::Config {
-        heartbeat: http.heartbeat,
-        channel_heartbeat: http.channel_heartbeat,
-        channel_origins: access.channel_origin.clone(),
-        ticket_lifetime: access.ticket_lifetime,
-        lease: http.lease,
-        request_timeout: http.request_timeout,
-        max_connections: limits.max_connections.map_or(room, |wanted| wanted.min(room)),
-        anonymous_bytes: limits.anonymous_bytes,
-        page_timeout: http.page_timeout,
-        offset_ages_file: data_dir.join("offset-ages.json"),
-        first_sync_bytes: limits.first_sync_bytes,
-        page_bytes: limits.page_bytes,
-        // A client that was given a cached page from before the retained history would only have to refetch.
-        cache_max_age: http.cache_max_age.min(limits.retention / 2),
-        compress: !http.no_compression,
-        allow_delete: access.allow_shape_deletion,
-        named_shapes_only: access.named_shapes_only,
-        local_sites_only: *is_dev,
-    })
-}
-
 fn access(
     all @ ServeArguments { access: arguments, is_dev, .. }: &ServeArguments,
 ) -> Result<(Access, Option<Arc<Keeper>>)> {
@@ -205,8 +178,8 @@ impl Node {
             }
             None => Running::start(arguments).await?,
         };
-        if let (Some(shapes), Some((serve, _))) = (&self.shapes, &running.roles.serve) {
-            shapes.in_force.follow(serve);
+        if let (Some(shapes), Some(upstream)) = (&self.shapes, running.roles.upstream()) {
+            shapes.in_force.follow(upstream);
         }
         assert!(self.running.set(running).is_ok(), "the roles start once");
         Ok(())
@@ -214,8 +187,8 @@ impl Node {
 }
 
 impl sv_http::Node for Node {
-    fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)> {
-        self.running.get()?.roles.serve.clone()
+    fn serving(&self) -> Option<(Upstream, Arc<dyn Ingest>)> {
+        self.running.get()?.roles.serving.clone()
     }
 
     fn health(&self) -> Health {

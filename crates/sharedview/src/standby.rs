@@ -99,7 +99,7 @@ pub async fn watch_slot(roles: &Roles) -> Infallible {
             (true, false) => tracing::info!("no longer standing by"),
             _ => {}
         }
-        if is_standby && let Some((serve, _)) = &roles.serve {
+        if is_standby && let Some(serve) = roles.serve() {
             serve.let_clients_go();
         }
         was_standby = is_standby;

@@ -11,7 +11,7 @@ use clap::Args;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use sv_cluster::wire::Announcement;
-use sv_http::Health;
+use sv_http::{Health, Upstream};
 use sv_ports::{Ingest, ShardSet, StoreCopy};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -104,7 +104,7 @@ pub fn list_entry(roles: &Roles, own: Announcement) -> (String, Vec<u8>) {
 
 impl NodeStatus {
     fn new(roles: &Roles) -> NodeStatus {
-        let front = roles.serve.as_ref().map(|(serve, _)| if serve.is_edge() { "edge" } else { "serve" });
+        let front = roles.upstream().map(|it| if it.edge().is_some() { "edge" } else { "serve" });
         let names = [roles.ingester.as_ref().map(|_| "ingest"), roles.store.as_ref().map(|_| "store"), front];
         let roles = names.into_iter().flatten().map(Into::into).collect();
         NodeStatus { version: env!("CARGO_PKG_VERSION").into(), roles, ..NodeStatus::default() }
@@ -119,8 +119,11 @@ impl NodeStatus {
 pub async fn of(roles: Roles, health: Health) -> NodeStatus {
     let (began, used) = (Instant::now(), processor_time());
     let store = roles.store.as_ref().map(|store| store.status());
-    let serve = roles.serve.as_ref().map(|(serve, _)| serve.status());
-    let served = serve.as_ref().and_then(|serve| Some((serve.epoch?, serve.frontier)));
+    let served = roles.upstream().and_then(|it| Some((it.epoch()?, it.frontier())));
+    let subscriptions = roles.upstream().map(|upstream| match upstream {
+        Upstream::Workers(workers) => workers.serve().status().subscriptions,
+        Upstream::Edge(edge) => edge.conversations(),
+    });
     let frontier = store.iter().filter_map(|store| store.frontier).chain(served).min_by_key(|(_, at)| *at);
     let head = match &roles.ingester {
         Some(ingester) => timeout(SAMPLE, ingester.head()).await.ok().and_then(Result::ok),
@@ -138,7 +141,7 @@ pub async fn of(roles: Roles, health: Health) -> NodeStatus {
         position: frontier.map(|(_, position)| position.0),
         head: head.map(|head| head.0),
         promotion_obstacles: roles.ingester.as_ref().and_then(|ingester| ingester.promotion_obstacles()),
-        subscriptions: serve.map(|serve| serve.subscriptions),
+        subscriptions,
         shards: store.as_ref().map(|store| store.kept.len()),
         shards_complete: store.as_ref().map(|store| store.complete.len()),
         complete_shards: store.as_ref().map(|store| store.complete),

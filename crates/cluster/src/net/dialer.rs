@@ -25,8 +25,8 @@ const PING_AFTER: Duration = Duration::from_millis(150);
 /// wasted by giving up on it.
 pub(super) const URGENT_PATIENCE: Duration = Duration::from_millis(600);
 const BULK_PATIENCE: Duration = Duration::from_secs(3);
-/// An edge turns to another serve node by itself, and much sooner. Ending its session would only make it take all its
-/// subscriptions again after a pause.
+/// An edge turns to another serve node by itself, and much sooner. Ending its link would only make it lose its
+/// standbys after a pause.
 const RELAY_PATIENCE: Duration = Duration::from_secs(8);
 
 type PeerConnection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, String>>>;
@@ -77,7 +77,9 @@ impl Dialer {
                 };
                 let socket = socket.map_err(|error| error.to_string())?;
                 let mut builder = Builder::new(TokioExecutor::new());
-                builder.timer(TokioTimer::new()).keep_alive_interval(PING_AFTER).keep_alive_timeout(patience);
+                // A link has its own reports, which come more often than this.
+                let ping_after = if patience == RELAY_PATIENCE { URGENT_PATIENCE } else { PING_AFTER };
+                builder.timer(TokioTimer::new()).keep_alive_interval(ping_after).keep_alive_timeout(patience);
                 builder.initial_stream_window_size(CALL_WINDOW_BYTES).max_frame_size(HTTP2_FRAME_BYTES);
                 builder.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
                 builder.max_local_error_reset_streams(None).max_concurrent_reset_streams(4096);
@@ -106,7 +108,7 @@ impl Dialer {
 impl PeerTransport for Dialer {
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let patience = match request {
-            NodeRequest::FollowRelay | NodeRequest::Relay { .. } => RELAY_PATIENCE,
+            NodeRequest::FollowRelay | NodeRequest::ToRelay(_) => RELAY_PATIENCE,
             _ if request.priority() >= Priority::FirstSync => BULK_PATIENCE,
             _ => URGENT_PATIENCE,
         };

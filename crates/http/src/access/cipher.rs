@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::pbkdf2::{self, PBKDF2_HMAC_SHA256};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// The rounds of key derivation. Anyone who has an offset can test guesses at the secret offline, so each guess
 /// must be slow.
@@ -33,25 +33,46 @@ impl Purpose {
     }
 }
 
-#[derive(Clone)]
-pub struct Cipher {
-    cipher: Arc<LessSafeKey>,
-    nonce_key: [u8; 32],
+/// It crosses a link as its keys.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Keys", into = "Keys")]
+pub struct Cipher(Arc<Expanded>);
+
+type Keys = [[u8; 32]; 2];
+
+struct Expanded {
+    keys: Keys,
+    cipher: LessSafeKey,
     signing_key: [u8; 32],
+}
+
+impl From<Keys> for Cipher {
+    fn from(keys: Keys) -> Cipher {
+        let cipher = LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &keys[0]).expect("32 bytes"));
+        Cipher(Arc::new(Expanded {
+            keys,
+            cipher,
+            signing_key: blake3::derive_key("sharedview handles", &keys[1]),
+        }))
+    }
+}
+
+impl From<Cipher> for Keys {
+    fn from(cipher: Cipher) -> Keys {
+        cipher.0.keys
+    }
 }
 
 impl Cipher {
     pub fn new(secret: &str) -> Cipher {
-        let mut keys = [[0; 32]; 2];
+        let mut keys = Keys::default();
         let (purpose, output) = (b"sharedview page offsets", keys.as_flattened_mut());
         pbkdf2::derive(PBKDF2_HMAC_SHA256, ROUNDS, purpose, secret.as_bytes(), output);
-        let cipher = UnboundKey::new(&CHACHA20_POLY1305, &keys[0]).expect("32 bytes");
-        let signing_key = blake3::derive_key("sharedview handles", &keys[1]);
-        Cipher { cipher: Arc::new(LessSafeKey::new(cipher)), nonce_key: keys[1], signing_key }
+        keys.into()
     }
 
     pub fn sign(&self, content: &impl Serialize) -> [u8; 32] {
-        blake3::keyed_hash(&self.signing_key, &postcard::to_stdvec(content).expect("plain data encodes"))
+        blake3::keyed_hash(&self.0.signing_key, &postcard::to_stdvec(content).expect("plain data encodes"))
             .into()
     }
 
@@ -60,9 +81,10 @@ impl Cipher {
     pub fn encrypt(&self, purpose: Purpose, content: &impl Serialize) -> Vec<u8> {
         let mut bytes = postcard::to_stdvec(content).expect("plain data encodes");
         let hash =
-            blake3::Hasher::new_keyed(&self.nonce_key).update(purpose.label()).update(&bytes).finalize();
+            blake3::Hasher::new_keyed(&self.0.keys[1]).update(purpose.label()).update(&bytes).finalize();
         let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("32 bytes");
-        self.cipher
+        self.0
+            .cipher
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
                 Aad::from(purpose.label()),
@@ -76,7 +98,7 @@ impl Cipher {
     pub fn decrypt<T: DeserializeOwned>(&self, purpose: Purpose, encrypted: &[u8]) -> Option<T> {
         let (nonce, rest) = encrypted.split_first_chunk()?;
         let (nonce, mut rest) = (Nonce::assume_unique_for_key(*nonce), rest.to_vec());
-        postcard::from_bytes(self.cipher.open_in_place(nonce, Aad::from(purpose.label()), &mut rest).ok()?)
+        postcard::from_bytes(self.0.cipher.open_in_place(nonce, Aad::from(purpose.label()), &mut rest).ok()?)
             .ok()
     }
 }

@@ -1,16 +1,17 @@
 //! Turns a URL and its credentials into the shape that its caller may have, in either protocol.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::{StatusCode, Uri};
-use sv_query::Shape;
-use sv_serve::{Handle, Seal, Serve};
+use sv_serve::Dictionaries;
 
-use super::holder::Holder;
-use super::parameters::Parameters;
-use super::rules::{Access, Grant};
-use super::term::{Consent, Lapse};
+use super::parameters::{NO_SUBSETS, Parameters};
+use super::rules::{Access, Opened, Permit};
+use super::term::Consent;
 use super::tickets::Ticket;
+use super::warrant::Warrant;
+use crate::channel::names::ClientNames;
 use crate::config::Config;
 use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
@@ -20,23 +21,23 @@ pub const NAMED_SHAPES: &str = "/v1/shapes/";
 pub struct Gate {
     pub config: Config,
     pub access: Access,
+    pub client_names: ClientNames,
+    pub dictionaries: Dictionaries,
 }
 
-/// A shape that a caller may have.
-pub struct Authorized<'a> {
-    pub parameters: Parameters<'a>,
-    pub shape: Shape,
-    /// It is `None` if the caller has the secret.
-    pub grant: Option<Grant>,
-    /// It is `None` if anybody may have the shape.
-    pub holder: Option<Holder>,
-}
-
-fn names_a_user(seal: Seal) -> bool {
-    seal.user != 0
-}
+/// A shape that a caller may have. It has no permit if the caller has the secret.
+pub type Authorized = (Warrant, Option<Permit>);
 
 impl Gate {
+    pub fn new(config: Config, access: Access) -> Arc<Gate> {
+        Arc::new(Gate {
+            config,
+            access,
+            client_names: ClientNames::default(),
+            dictionaries: Dictionaries::default(),
+        })
+    }
+
     pub fn check_path(&self, path: &str) -> Result<(), Problem> {
         let advice = match path {
             "/v1/shape" if self.config.named_shapes_only => "this node has only named shapes",
@@ -61,57 +62,57 @@ impl Gate {
         uri: &'a Uri,
         token: Option<&str>,
         caller: &Caller,
-    ) -> Result<Authorized<'a>, Problem> {
+    ) -> Result<(Parameters<'a>, Authorized), Problem> {
         self.check_path(uri.path())?;
-        let (parameters, shape, grant) = match uri.path().strip_prefix(NAMED_SHAPES) {
-            Some(name) => {
-                let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
-                let token = Box::pin(self.access.verify_token(token)).await?;
-                let parameters = Parameters::parse(uri.query().unwrap_or_default())?;
-                let (shape, grant) = Box::pin(self.access.open_named(&name, token, &parameters)).await?;
-                caller.authenticate(Some(&grant.user.connections))?;
-                (parameters, shape, Some(grant))
-            }
-            None => {
-                let mut parameters = self.with_secret(uri, caller).await?;
-                let shape = self.access.shape_of_proxy(&mut parameters)?;
-                (parameters, shape, None)
-            }
+        let Some(name) = uri.path().strip_prefix(NAMED_SHAPES) else {
+            let mut parameters = self.with_secret(uri, caller).await?;
+            let shape = self.access.shape_of_proxy(&mut parameters)?;
+            self.access.check_tables(&shape)?;
+            let holder = self.access.holder_behind_proxy(&shape, &parameters);
+            return Ok((parameters, (Warrant { shape, holder, bearer: None }, None)));
         };
-        self.access.check_tables(&shape)?;
-        let holder = match &grant {
-            Some(grant) => Some(grant.holder),
-            None => self.access.holder_behind_proxy(&shape, &parameters),
-        };
-        Ok(Authorized { parameters, shape, grant, holder })
+        let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
+        let token = Box::pin(self.access.verify_token(token)).await?;
+        let parameters = Parameters::parse(uri.query().unwrap_or_default())?;
+        let opened = Box::pin(self.access.open_named(&name, token, &parameters)).await?;
+        Ok((parameters, self.let_in(opened, caller)?))
     }
 
-    /// A ticket stands for a request to `/v1/shape`, so it opens nothing that such a request could not.
-    pub async fn redeem(&self, ticket: &str, caller: &Caller) -> Result<(Shape, Grant), Problem> {
-        self.check_path("/v1/shape")?;
-        let (shape, grant) = self.access.open_ticket(ticket, self.ticket_lifetime()?).await?;
-        caller.authenticate(Some(&grant.user.connections))?;
-        self.access.check_tables(&shape)?;
-        Ok((shape, grant))
+    /// Applies the rules of HTTP to the URL and the token, or opens the ticket if there is no URL.
+    pub async fn authorize_for_channel(
+        &self,
+        url: Option<&str>,
+        token: Option<&str>,
+        caller: &Caller,
+    ) -> Result<Authorized, Problem> {
+        // A channel tells a named shape by how its URL begins, so no scheme or host may come first.
+        match (url.map(|url| url.parse::<Uri>().ok().filter(|_| url.starts_with('/'))), token) {
+            (Some(Some(uri)), _) => match self.authorize(&uri, token, caller).await? {
+                (parameters, _) if parameters.asks_for_subset => Err(Problem::invalid("subset", NO_SUBSETS)),
+                (_, authorized) => Ok(authorized),
+            },
+            (Some(None), _) => Err(Problem::invalid("url", "send a path and an encoded query string")),
+            (None, Some(ticket)) => {
+                // A ticket stands for a request to `/v1/shape`, so it opens nothing that such a request could not.
+                self.check_path("/v1/shape")?;
+                self.let_in(self.access.open_ticket(ticket, self.ticket_lifetime()?).await?, caller)
+            }
+            (None, None) => Err(Problem::other(StatusCode::UNAUTHORIZED, "send a `url` or a ticket")),
+        }
+    }
+
+    fn let_in(
+        &self,
+        Opened { warrant, permit, user }: Opened,
+        caller: &Caller,
+    ) -> Result<Authorized, Problem> {
+        caller.authenticate(Some(&user.connections))?;
+        self.access.check_tables(&warrant.shape)?;
+        Ok((warrant, Some(permit)))
     }
 
     pub fn consent(&self) -> Consent {
         Consent::new(self.config.ticket_lifetime)
-    }
-
-    /// The holder as it is now, for the stream of this handle. One with no grant has the secret, and so a proxy's consent.
-    pub fn vouching(&self, holder: Holder, grant: Option<&Grant>, handle: Option<Handle>) -> Holder {
-        let holder = if grant.is_none() { holder.during(Some(self.consent().term(handle))) } else { holder };
-        // Two users' unnamed streams can have one handle, and one's requests must not vouch for the other.
-        holder.recalling(&self.access.terms, handle.filter(|it| it.seal.is_some_and(names_a_user)))
-    }
-
-    /// [`Holder::lapse`]. A proxy's handle from a release that gave no terms has one that began at the upgrade.
-    pub fn lapse(&self, holder: &Holder, mut handle: Handle, serve: &Serve) -> Option<Lapse> {
-        if let Some(seal) = handle.seal.as_mut().filter(|seal| seal.until == 0 && !names_a_user(**seal)) {
-            seal.until = self.consent().end_after(serve.catalog().terms_since?);
-        }
-        holder.lapse(handle)
     }
 
     pub fn issue_ticket(&self, user: &str, uri: &Uri) -> Result<String, Problem> {

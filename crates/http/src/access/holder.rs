@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use sv_model::Position;
 use sv_query::{Related, Shape};
 use sv_serve::{FirstSync, Handle, Receipt, Refusal, Seal};
@@ -21,7 +22,7 @@ const NOBODY: u64 = 0;
 const ALIGNMENT: u64 = 8;
 
 /// Whose stream a request is for.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Holder {
     /// It depends on the secret and on the filter, so nobody can search for two filters that share it.
     key: [u8; 32],
@@ -66,6 +67,10 @@ impl Holder {
     /// It is the same on every node and in every run, so that a seed of the simulation replays.
     pub fn user(&self) -> u64 {
         self.user
+    }
+
+    pub fn shape(&self) -> u64 {
+        self.shape
     }
 
     pub fn during(self, term: Option<Term>) -> Holder {

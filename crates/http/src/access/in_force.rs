@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::RwLock;
 use sv_model::{Catalog, FileId, ShapeName, ShapesVersion};
-use sv_serve::{Serve, ShapesJudge};
+use sv_serve::ShapesJudge;
 use tokio::time::timeout;
 
 use super::claims;
@@ -20,6 +20,7 @@ use super::named::NamedShape;
 use super::quota::Limits;
 use super::shapes_file::ShapesFile;
 use crate::transport::problem::Problem;
+use crate::upstream::Upstream;
 
 /// How long a request for an unknown shape waits for the log, which may be about to bring it.
 const NEW_SHAPE_PATIENCE: Duration = Duration::from_secs(2);
@@ -92,7 +93,7 @@ impl LoadedShapes {
 
 pub struct ShapesInForce {
     judge: Arc<Judge>,
-    serve: OnceLock<Serve>,
+    upstream: OnceLock<Upstream>,
 }
 
 struct Judge(RwLock<State>);
@@ -241,7 +242,7 @@ impl ShapesInForce {
             withheld,
         };
         state.decide();
-        ShapesInForce { judge: Arc::new(Judge(RwLock::new(state))), serve: OnceLock::new() }
+        ShapesInForce { judge: Arc::new(Judge(RwLock::new(state))), upstream: OnceLock::new() }
     }
 
     /// Says that other nodes share the log. Call it before [`ShapesInForce::follow`].
@@ -250,8 +251,8 @@ impl ShapesInForce {
     }
 
     /// Call it before the node takes any request.
-    pub fn follow(&self, serve: &Serve) {
-        self.serve.get_or_init(|| serve.clone()).judge_shapes_by(self.judge.clone());
+    pub fn follow(&self, upstream: &Upstream) {
+        self.upstream.get_or_init(|| upstream.clone()).judge_shapes_by(self.judge.clone());
     }
 
     /// Takes a version that the log may lack. It ends no stream, so call it before [`ShapesInForce::follow`].
@@ -350,12 +351,12 @@ impl ShapesInForce {
             State { current, .. } => Ok(current.clone()),
         };
         let shapes = current()?;
-        match self.serve.get() {
-            Some(serve)
+        match self.upstream.get() {
+            Some(upstream)
                 if !shapes.names.contains_key(name)
-                    && let Some(epoch) = serve.epoch() =>
+                    && let Some(epoch) = upstream.epoch() =>
             {
-                _ = Box::pin(timeout(NEW_SHAPE_PATIENCE, serve.pass_source(epoch))).await;
+                _ = Box::pin(timeout(NEW_SHAPE_PATIENCE, upstream.pass_source(epoch))).await;
                 current()
             }
             _ => Ok(shapes),

@@ -25,3 +25,4 @@ mod tables;
 pub mod term;
 mod tickets;
 pub mod tokens;
+pub mod warrant;

@@ -28,12 +28,14 @@ struct Note {
 pub struct OffsetAges {
     file: PathBuf,
     notes: Mutex<Vec<Note>>,
+    /// The bound that came with the latest request, and when. A serve node behind edges may have none of its own.
+    last_bound: Mutex<Option<(Duration, SystemTime)>>,
 }
 
 impl OffsetAges {
     pub fn open(file: PathBuf) -> OffsetAges {
         let saved = std::fs::read(&file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        OffsetAges { file, notes: Mutex::new(saved.unwrap_or_default()) }
+        OffsetAges { file, notes: Mutex::new(saved.unwrap_or_default()), last_bound: Mutex::default() }
     }
 
     /// The earliest position that a token may read from. Call it before giving a client any offset of the epoch,
@@ -46,6 +48,10 @@ impl OffsetAges {
             notes.push(Note { time: now, epoch, position: head });
         }
         notes.iter().filter(|note| note.epoch == epoch).map(|note| note.position).fold(head, Position::min)
+    }
+
+    pub fn note_bound(&self, max_age: Duration) {
+        *self.last_bound.lock() = Some((max_age, SystemTime::now()));
     }
 
     /// A new file of shapes may set a bound of any length, so the notes get sparser as they age.
@@ -74,7 +80,9 @@ impl OffsetAges {
                 tokio::time::sleep(START_INTERVAL).await;
                 continue;
             };
-            let Some(max_age) = max_age() else {
+            let is_recent = |(bound, at): &(Duration, SystemTime)| at.elapsed().is_ok_and(|it| it < *bound);
+            let of_edges = self.last_bound.lock().filter(is_recent).map(|(bound, _)| bound);
+            let Some(max_age) = max_age().or(of_edges) else {
                 self.note_for_any_bound(epoch, status.frontier);
                 tokio::time::sleep(LONGEST_INTERVAL).await;
                 continue;

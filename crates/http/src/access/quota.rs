@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use hyper::StatusCode;
 use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer, de};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use sv_ports::Tab;
-use sv_query::{Charge, Shape};
+use sv_query::Charge;
 use sv_serve::{Refusal, Subscription};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
@@ -83,7 +83,20 @@ impl Default for Limits {
     }
 }
 
+/// The limits that a worker applies. The side with the socket applies the rest.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Budgets {
+    source_bytes: u64,
+    filter_bytes: Option<usize>,
+    pub max_offset_age: Option<Duration>,
+}
+
 impl Limits {
+    pub(super) fn budgets(&self) -> Budgets {
+        let Limits { source_bytes_per_user, filter_bytes_per_user: filter_bytes, max_offset_age, .. } = *self;
+        Budgets { source_bytes: source_bytes_per_user.as_u64(), filter_bytes, max_offset_age }
+    }
+
     /// Fills in the default that depends on the size of the node.
     pub fn on_node_with(self, view_bytes: usize) -> Limits {
         let share = (view_bytes / FILTER_SHARE).max(LEAST_FILTER_BYTES);
@@ -190,7 +203,7 @@ impl Quotas {
         let Users { by_name, swept } = &mut *self.users.lock();
         if *swept + WINDOW < now {
             *swept = now;
-            by_name.retain(|_, user| !user.has_left(now));
+            by_name.retain(|_, user| Arc::strong_count(user) > 1 || !user.has_left(now));
         }
         if by_name.len() >= MAX_USERS && !by_name.contains_key(&name) {
             return Err(Problem::Unavailable("this node has as many users as it can take"));
@@ -203,14 +216,23 @@ impl Quotas {
         Ok(user.clone())
     }
 
-    pub fn shape_id(&self, shape: &Shape) -> ShapeId {
-        ShapeId(self.hasher.hash_one(shape))
+    /// A worker's accounts of a user. Two edges may have different limits, and neither may make the other's begin again.
+    pub fn user_with(&self, name: u64, budgets: Budgets) -> Result<Arc<User>, Problem> {
+        let limits = Limits {
+            source_bytes_per_user: ByteSize(budgets.source_bytes),
+            filter_bytes_per_user: budgets.filter_bytes,
+            ..Limits::default()
+        };
+        self.user(
+            name ^ u64::from(self.hasher.hash_one((budgets.source_bytes, budgets.filter_bytes)) as u32),
+            limits,
+        )
     }
 }
 
 /// A keyed hash of a shape and its values.
 #[derive(Clone, Copy, PartialEq)]
-pub struct ShapeId(u64);
+pub struct ShapeId(pub(super) u64);
 
 /// What one user is using now, and has used lately.
 pub struct User {
@@ -231,6 +253,8 @@ pub struct User {
 
 struct Recent {
     shapes: Vec<RecentShape>,
+    /// The shapes whose views a metered read has loaded.
+    hydrated: Vec<RecentShape>,
     filters: Vec<HeldFilter>,
     /// A leaky bucket: the time at which all that the source has read for the user will have drained away.
     source_drained_at: Instant,
@@ -243,8 +267,6 @@ struct Recent {
 struct RecentShape {
     id: ShapeId,
     requested: Instant,
-    /// Whether a metered read has loaded its views.
-    is_hydrated: bool,
 }
 
 /// A query that counts towards `filter_bytes_per_user`. It does while it is open, and while its subscription may linger.
@@ -280,6 +302,7 @@ impl User {
             ticks: OnceLock::new(),
             recent: Mutex::new(Recent {
                 shapes: Vec::new(),
+                hydrated: Vec::new(),
                 filters: Vec::new(),
                 source_drained_at: now,
                 ticks_drained_at: now,
@@ -296,7 +319,7 @@ impl User {
             && self.metered_reads.available_permits() == METERED_READS
             && recent.source_drained_at <= now
             && recent.open_accounts == 0
-            && recent.shapes.iter().all(|shape| shape.requested + WINDOW <= now)
+            && recent.shapes.iter().chain(&recent.hydrated).all(|shape| shape.requested + WINDOW <= now)
             && recent.filters.iter().all(|filter| filter.used + WINDOW <= now)
     }
 
@@ -312,7 +335,7 @@ impl User {
         if let Some(known) = shapes.iter_mut().find(|shape| shape.id == id) {
             known.requested = now;
         } else if shapes.len() < self.limits.shapes_per_user as usize {
-            shapes.push(RecentShape { id, requested: now, is_hydrated: false });
+            shapes.push(RecentShape { id, requested: now });
         } else {
             return Err(too_many("different shapes from this user"));
         }
@@ -375,7 +398,9 @@ impl User {
     }
 
     pub fn has_hydrated(&self, id: ShapeId) -> bool {
-        self.recent.lock().shapes.iter().any(|shape| shape.id == id && shape.is_hydrated)
+        let (shapes, now) = (&mut self.recent.lock().hydrated, Instant::now());
+        shapes.retain(|shape| shape.requested + WINDOW > now);
+        shapes.iter_mut().find(|shape| shape.id == id).map(|shape| shape.requested = now).is_some()
     }
 
     /// Waits for one of the user's turns at the source, and then checks their budget.
@@ -405,7 +430,9 @@ pub struct Meter {
 
 impl Recent {
     fn note_hydrated(&mut self, shape: ShapeId) {
-        self.shapes.iter_mut().filter(|it| it.id == shape).for_each(|it| it.is_hydrated = true);
+        let now = Instant::now();
+        self.hydrated.retain(|it| it.id != shape && it.requested + WINDOW > now);
+        self.hydrated.push(RecentShape { id: shape, requested: now });
     }
 
     fn charge(&mut self, budgets: f64) {

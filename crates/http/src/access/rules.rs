@@ -2,7 +2,7 @@
 //! shapes that the operator has named, with the values that its claims give them.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::Engine;
@@ -21,9 +21,10 @@ use super::parameters::Parameters;
 use super::quota::{FilterHold, Limits, Quotas, ShapeId, User};
 use super::secret::{HttpSecret, LINE_ENDS};
 use super::tables::AllowedTables;
-use super::term::{Term, Terms};
+use super::term::Term;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
+use super::warrant::{Bearer, Warrant};
 use crate::access::cipher::Cipher;
 use crate::transport::problem::Problem;
 
@@ -32,7 +33,6 @@ pub struct Access {
     pub(crate) cipher: Cipher,
     /// Whether the metrics and the details of health need no secret.
     pub(crate) has_open_metrics: bool,
-    pub(crate) terms: Terms,
     tables: Option<AllowedTables>,
     named: Option<Named>,
     quotas: Quotas,
@@ -43,27 +43,20 @@ struct Named {
     shapes: Arc<ShapesInForce>,
 }
 
-/// What a valid token or ticket has given one request.
-pub struct Grant {
+/// What a valid token or ticket has given one request. It counts the request towards its user's limits and its shape's,
+/// until it is dropped.
+pub struct Permit {
     pub expiry: Instant,
-    pub holder: Holder,
-    pub user: Arc<User>,
-    pub shape: ShapeId,
-    /// Set if the client chose a filter or one of the shape's values, so that its reads may count against the user's budget.
-    pub metered: Option<ShapeId>,
-    /// Counts the request towards its user's limit and its shape's, until the response has been sent.
     permits: SmallVec<[OwnedSemaphorePermit; 2]>,
     counted: Option<CountedClient>,
     filter: Option<Arc<FilterHold>>,
-    /// It is set once the shape's plan has turned out to have a time filter of the client's.
-    pub time_filter: OnceLock<Arc<FilterHold>>,
 }
 
-impl Grant {
-    /// Fails if a stream that has begun must end, because its ticks cost too much.
-    pub fn check_ticks(&self) -> Result<(), Problem> {
-        if self.time_filter.get().is_some() { self.user.check_ticks() } else { Ok(()) }
-    }
+/// A token or a ticket that has opened a shape.
+pub struct Opened {
+    pub warrant: Warrant,
+    pub permit: Permit,
+    pub user: Arc<User>,
 }
 
 impl Access {
@@ -75,7 +68,6 @@ impl Access {
             secret: HttpSecret::new(secret),
             cipher,
             has_open_metrics: false,
-            terms: Terms::default(),
             tables: None,
             named: None,
             quotas,
@@ -128,7 +120,7 @@ impl Access {
         name: &str,
         token: Token,
         parameters: &Parameters<'_>,
-    ) -> Result<(Shape, Grant), Problem> {
+    ) -> Result<Opened, Problem> {
         let shapes = self.named.as_ref().ok_or_else(no_such_shape)?.shapes.having(name).await?;
         let (named, shape_name) = shapes.get(name).ok_or_else(no_such_shape)?;
         let shape = Shape {
@@ -141,13 +133,15 @@ impl Access {
         let term = can_lapse.then(|| Term::of(&token.claims));
         let holder = Holder::of_token(&self.cipher, &shape, &token.user).during(term);
         let holder = holder.issued(super::newcomers::issued_at(&token.claims));
-        let mut grant = self.grant(holder, &shape, token.expiry).await?;
-        if grant.metered.is_some() || shape.narrowing.is_some() || !shape.relations.is_empty() {
-            grant.filter = Some(grant.user.hold_filter(grant.shape, || shape.footprint())?);
+        let mut opened = self.open(holder, shape, token.expiry).await?;
+        let Opened { warrant: Warrant { shape, bearer, .. }, permit, user } = &mut opened;
+        if bearer.is_some_and(|it| it.is_metered) || shape.narrowing.is_some() || !shape.relations.is_empty()
+        {
+            permit.filter = Some(user.hold_filter(ShapeId(holder.shape()), || shape.footprint())?);
         }
-        grant.permits.push(named.enter().await?);
-        grant.counted = Some(CountedClient::of(name));
-        Ok((shape, grant))
+        permit.permits.push(named.enter().await?);
+        permit.counted = Some(CountedClient::of(name));
+        Ok(opened)
     }
 
     /// Where there is a secret, a proxy may have written the filter to say what one user may see.
@@ -164,35 +158,23 @@ impl Access {
     }
 
     /// A ticket's shape is parsed as its request was. It counts towards its user's limits, as if it were named.
-    pub(crate) async fn open_ticket(
-        &self,
-        text: &str,
-        lifetime: Duration,
-    ) -> Result<(Shape, Grant), Problem> {
+    pub(crate) async fn open_ticket(&self, text: &str, lifetime: Duration) -> Result<Opened, Problem> {
         let (ticket, expiry) = Ticket::open(&self.cipher, text)?;
         let shape = self.shape_of_proxy(&mut Parameters::parse(&ticket.query)?)?;
         let term = Term::of_ticket(ticket.expiry, lifetime);
         let holder = Holder::behind_proxy(&self.cipher, &shape, Some(&ticket.user)).during(Some(term));
-        self.grant(holder, &shape, expiry).await.map(|grant| (shape, grant))
+        self.open(holder, shape, expiry).await
     }
 
-    async fn grant(&self, holder: Holder, shape: &Shape, expiry: Instant) -> Result<Grant, Problem> {
-        let (user, id) = (self.quotas.user(holder.user(), self.limits())?, self.quotas.shape_id(shape));
-        let permits = smallvec![user.begin_request(id).await?];
+    async fn open(&self, holder: Holder, shape: Shape, expiry: Instant) -> Result<Opened, Problem> {
+        let limits = self.limits();
+        let user = self.quotas.user(holder.user(), limits)?;
+        let permits = smallvec![user.begin_request(ShapeId(holder.shape())).await?];
         let has_filter = shape.narrowing.as_ref().is_some_and(|it| it.filter.is_some());
-        let metered =
-            (has_filter || shape.origins.values().any(|origin| *origin == Origin::Client)).then_some(id);
-        Ok(Grant {
-            expiry,
-            holder,
-            user,
-            shape: id,
-            metered,
-            permits,
-            counted: None,
-            filter: None,
-            time_filter: OnceLock::new(),
-        })
+        let is_metered = has_filter || shape.origins.values().any(|origin| *origin == Origin::Client);
+        let bearer = Some(Bearer { expiry, budgets: limits.budgets(), is_metered });
+        let permit = Permit { expiry, permits, counted: None, filter: None };
+        Ok(Opened { warrant: Warrant { shape, holder: Some(holder), bearer }, permit, user })
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use sv_model::LEAST_SKEW_SECONDS;
 use sv_serve::{Handle, Refusal, Serve};
@@ -31,7 +32,7 @@ fn seconds_of(time: SystemTime) -> u32 {
 }
 
 /// The time for which a token vouches, in seconds since 1970.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Term {
     since: u32,
     pub until: u32,
@@ -58,7 +59,7 @@ impl Term {
 
 /// How long a request that has the secret vouches for its client. A proxy's refusals never reach the engine, so a stream
 /// that has been silent for longer may have been shut out.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Consent(Duration);
 
 impl Consent {

@@ -11,7 +11,7 @@ use sv_serve::{Admitted, LATEST, Refusal, Resumption, ShapeId, Subscription, adm
 use super::frames::NodeFrame;
 use crate::access::holder::{Holder, sealed};
 use crate::access::quota::Meter;
-use crate::access::rules::Grant;
+use crate::access::warrant::Grant;
 use crate::admission::Admission;
 use crate::pages::PageReader;
 use crate::stream::framer::{Format, Framer};

@@ -8,10 +8,11 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
-use sv_model::Position;
+use sv_model::{Position, Witness};
 use sv_query::{Plan, Shape};
-use sv_serve::{Checkpoint, Handle, PerPlan, Refusal, Resumption, ShapeId};
+use sv_serve::{Checkpoint, Handle, PerPlan, Refusal, ShapeId};
 
+use crate::link::orders::Start;
 use crate::stream::handle;
 use crate::stream::offset::{self, Offset};
 use crate::stream::schema::{schema, with_rule};
@@ -71,17 +72,25 @@ pub struct ShapeEntry {
 }
 
 impl ShapeEntry {
-    /// Where the shape's client is. `cursor` is the position of a shape that has no offset.
-    pub fn resumption(&self, cursor: Option<&str>) -> Result<Resumption, Problem> {
+    /// `cursor` is the position of a shape that has no offset, and `check` is its witness.
+    pub fn start(
+        &self,
+        (cursor, check): (Option<&str>, Option<Witness>),
+        refetches_window: bool,
+    ) -> Result<Start, Problem> {
         let offset = match &self.offset {
             Some(offset) => Offset::parse(offset),
             None => cursor.and_then(|cursor| cursor.parse().ok()).map(|at| Offset::Through(Position(at))),
         };
         let advice = "send the last `electric-offset` as it was received, or a `cursor` with `open`";
         let offset = offset.ok_or_else(|| Problem::invalid("offset", advice))?;
-        if offset == Offset::Start && self.handle.is_empty() {
-            return Ok(Resumption { received: offset.received(), handle: None, expired_handle: None });
-        } else if matches!(offset, Offset::Start | Offset::Now | Offset::Within(..)) {
+        let (witness, is_member) =
+            (self.offset.as_deref().map_or(check, offset::witness), self.offset.is_none());
+        let start =
+            Start { offset, witness, handle: None, expired_handle: None, is_member, refetches_window };
+        if start.offset == Offset::Start && self.handle.is_empty() {
+            return Ok(start);
+        } else if matches!(start.offset, Offset::Start | Offset::Now | Offset::Within(..)) {
             return Err(Problem::invalid("live", "sync until `up-to-date` before going live"));
         } else if self.handle.is_empty() {
             return Err(Problem::invalid("handle", "send the `electric-handle` that came with the offset"));
@@ -96,7 +105,7 @@ impl ShapeEntry {
             ));
         }
         let expired_handle = self.expired_handle.as_deref().and_then(handle::parse);
-        Ok(Resumption { received: offset.received(), handle, expired_handle })
+        Ok(Start { handle, expired_handle, ..start })
     }
 }
 
@@ -230,6 +239,10 @@ impl NodeFrame {
 
     /// Carries the response that the shape's HTTP request would get.
     pub fn ended(id: ShapeId, problem: Problem) -> NodeFrame {
+        NodeFrame::Text(NodeFrame::ended_text(id, problem))
+    }
+
+    pub fn ended_text(id: ShapeId, problem: Problem) -> Vec<u8> {
         let (response, body) = problem.into_response().into_parts();
         let Body::Whole(body) = body else { unreachable!("an error is short") };
         let body: Value = serde_json::from_slice(&body).expect("an error is JSON");
@@ -237,9 +250,9 @@ impl NodeFrame {
         let headers: Map<_, _> =
             response.headers.iter().map(|(name, it)| (name.to_string(), text(it))).collect();
         let status = response.status.as_u16();
-        NodeFrame::json(
-            json!({ "type": "ended", "id": id, "status": status, "headers": headers, "body": body }),
-        )
+        json!({ "type": "ended", "id": id, "status": status, "headers": headers, "body": body })
+            .to_string()
+            .into()
     }
 
     /// Whether it begins a frame's text, and whether it ends one.

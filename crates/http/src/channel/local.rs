@@ -5,48 +5,51 @@ use std::sync::Arc;
 
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
-use futures::{StreamExt, future, stream};
-use sv_serve::Serve;
+use futures::{StreamExt, stream};
 
-use super::session::{Incoming, Session};
+use super::reception::{Incoming, Reception};
 use crate::access::gate::Gate;
 use crate::access::rules::Access;
-use crate::admission::Admission;
 use crate::config::Config;
+use crate::link::orders::Encoding;
 use crate::transport::callers::Callers;
+use crate::upstream::Upstream;
 
 /// One node's side of such channels.
 pub struct LocalChannels {
-    admission: Arc<Admission>,
+    gate: Arc<Gate>,
+    upstream: Upstream,
     callers: Arc<Callers>,
 }
 
 /// The client's side of one. Each frame is the text that a WebSocket's message would have.
 pub struct LocalChannel {
     pub to_node: mpsc::UnboundedSender<String>,
-    /// The session runs only while this is polled.
+    /// The channel runs only while this is polled.
     pub from_node: BoxStream<'static, String>,
 }
 
 impl LocalChannels {
-    pub fn new(serve: Serve, config: Config, access: Access) -> LocalChannels {
+    pub fn new(upstream: Upstream, config: Config, access: Access) -> LocalChannels {
         let callers = Callers::new(config.max_connections, config.anonymous_bytes);
-        let gate = Arc::new(Gate { config, access });
-        LocalChannels { admission: Arc::new(Admission::new(gate, serve)), callers }
+        LocalChannels { gate: Gate::new(config, access), upstream, callers }
     }
 
     /// Returns `None` where a handshake would get a 503.
     pub fn open(&self) -> Option<LocalChannel> {
         let (caller, _) = self.callers.add(Ipv4Addr::LOCALHOST.into());
-        let heartbeat = self.admission.gate.config.channel_heartbeat;
-        let session = Box::new(Session::new(self.admission.clone(), caller, heartbeat).ok()?);
+        let (node, heartbeat) = ((&self.gate, &self.upstream), self.gate.config.channel_heartbeat);
+        let reception = Reception::new(node, caller, heartbeat, (Encoding::Events, false)).ok()?;
         let (to_node, frames) = mpsc::unbounded::<String>();
-        let writes = session.run(Some(frames.map(|text| Ok(Incoming::Frame(text.into())))));
-        let mut text = Vec::new();
-        let from_node = writes.flat_map(stream::iter).filter_map(move |frame| {
-            frame.with_text(|parts| text.extend(parts.concat()));
-            let whole = frame.edges().1.then(|| std::mem::take(&mut text));
-            future::ready(whole.map(|text| String::from_utf8(text).expect("a frame is JSON")))
+        let writes = reception.run(Some(frames.map(|text| Ok(Incoming::Frame(text.into())))));
+        let mut unread = Vec::new();
+        let from_node = writes.flat_map(move |bytes| {
+            unread.extend_from_slice(&bytes);
+            let whole = if unread.ends_with(b"\n\n") { std::mem::take(&mut unread) } else { Vec::new() };
+            let events = String::from_utf8(whole).expect("a frame is JSON");
+            stream::iter(Vec::from_iter(
+                events.lines().filter_map(|it| Some(it.strip_prefix("data: ")?.to_owned())),
+            ))
         });
         Some(LocalChannel { to_node, from_node: from_node.boxed() })
     }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use hyper::{StatusCode, Uri};
 use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
 use sv_serve::{
@@ -14,15 +13,12 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::first_page::FirstPage;
-use crate::access::gate::Authorized;
 use crate::access::holder::Holder;
-use crate::access::parameters::NO_SUBSETS;
-use crate::access::rules::Grant;
+use crate::access::term::Consent;
+use crate::access::warrant::{Grant, Warrant};
 use crate::admission::{Admission, confirm};
 use crate::stream::framer::Framer;
-use crate::stream::handle;
 use crate::stream::offset::Offset;
-use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
 use crate::transport::request_log;
 
@@ -32,8 +28,7 @@ pub struct Member {
     /// It is `None` for a shape that the secret opened.
     grant: Option<Arc<Grant>>,
     holder: Option<Holder>,
-    /// The URL of a named shape, which is authorised anew with each token.
-    named_url: Option<Box<str>>,
+    consent: Consent,
     /// A checkpoint of an earlier connection, before which it may not join.
     pub not_before: Option<Arc<LastCheckpoint>>,
     /// The checkpoint or the offset that it starts from, and any witness that the client has brought.
@@ -45,45 +40,20 @@ pub struct Member {
     /// Whether it was a member at the cursor, so that no checkpoint may pass it by.
     pub is_resumed: bool,
     pub has_joined: bool,
-    refetches_window: bool,
+    pub refetches_window: bool,
 }
 
 impl Member {
-    /// Applies the rules of HTTP to the URL and the token, or opens the ticket if there is no URL.
-    pub async fn authorize(
-        admission: &Arc<Admission>,
-        caller: &Caller,
-        url: Option<&str>,
-        token: Option<&str>,
+    pub fn new(
+        (admission, consent): (&Arc<Admission>, Consent),
+        warrant: Warrant<KeptShape>,
     ) -> Result<Member, Problem> {
-        // The session tells a named shape by how its URL begins, so no scheme or host may come first.
-        let uri = url.map(|url| url.parse::<Uri>().ok().filter(|_| url.starts_with('/')));
-        let (shape, holder, grant) = match (uri, token) {
-            (Some(Some(uri)), _) => {
-                let Authorized { parameters, shape, grant, holder } =
-                    admission.gate.authorize(&uri, token, caller).await?;
-                if parameters.asks_for_subset {
-                    return Err(Problem::invalid("subset", NO_SUBSETS));
-                }
-                (shape, holder, grant)
-            }
-            (Some(None), _) => {
-                return Err(Problem::invalid("url", "send a path and an encoded query string"));
-            }
-            (None, Some(ticket)) => {
-                let (shape, grant) = admission.gate.redeem(ticket, caller).await?;
-                (shape, Some(grant.holder), Some(grant))
-            }
-            (None, None) => return Err(Problem::other(StatusCode::UNAUTHORIZED, "send a `url` or a ticket")),
-        };
-        let named_url = url.filter(|_| grant.is_some()).map(Box::from);
-        let grant = grant.map(Arc::new);
         Ok(Member {
+            grant: warrant.grant(&admission.node.quotas)?.map(Arc::new),
             admission: admission.clone(),
-            shape: admission.serve.keep(&shape),
-            grant,
-            holder,
-            named_url,
+            shape: warrant.shape,
+            holder: warrant.holder,
+            consent,
             not_before: None,
             witness: None,
             framer: None,
@@ -94,8 +64,9 @@ impl Member {
         })
     }
 
-    pub fn refetching(self, refetches_window: bool) -> Member {
-        Member { refetches_window, ..self }
+    /// Lifts the bound on the age of its offset.
+    pub fn accept_any_age(&mut self) {
+        self.grant.iter_mut().flat_map(Arc::get_mut).for_each(|grant| grant.max_offset_age = None);
     }
 
     fn shape(&self) -> Shape {
@@ -103,7 +74,9 @@ impl Member {
     }
 
     fn holder_of(&self, handle: Option<Handle>) -> Option<Holder> {
-        self.holder.map(|holder| self.admission.gate.vouching(holder, self.grant.as_deref(), handle))
+        let vouched =
+            |it: Holder| if self.grant.is_none() { it.during(Some(self.consent.term(handle))) } else { it };
+        self.holder.map(|holder| vouched(holder).recalling(&self.admission.node.terms, handle))
     }
 
     pub fn expiry(&self) -> Option<Instant> {
@@ -120,22 +93,14 @@ impl Member {
         self.grant.as_ref().map_or(Ok(()), |grant| grant.check_ticks())
     }
 
-    pub fn is_named(&self) -> bool {
-        self.named_url.is_some()
-    }
-
-    /// Authorises the shape with another token. If that makes it another shape or another user's, that is returned instead.
-    pub async fn renew(&mut self, caller: &Caller, token: &str) -> Result<Option<Member>, Problem> {
-        // The old grant goes first, so that a user who is at the limit on requests can still renew.
-        let Some(time_filter) = self.grant.take().map(|grant| grant.time_filter.get().cloned()) else {
-            return Ok(None);
-        };
-        let renewed =
-            Member::authorize(&self.admission, caller, self.named_url.as_deref(), Some(token)).await?;
+    /// Takes the terms of another token. If those make it another shape or another user's, that is returned instead.
+    pub fn renew(&mut self, warrant: Warrant<KeptShape>) -> Result<Option<Member>, Problem> {
+        let renewed = Member::new((&self.admission, self.consent), warrant)?;
         let stream = |it: &Member| (it.shape(), it.holder.map(|holder| holder.during(None).issued(None)));
         if stream(&renewed) != stream(self) {
             return Ok(Some(renewed));
         }
+        let time_filter = self.grant.as_ref().and_then(|grant| grant.time_filter.get().cloned());
         if let Some((grant, hold)) = renewed.grant.as_ref().zip(time_filter) {
             _ = grant.time_filter.set(hold);
         }
@@ -239,9 +204,8 @@ pub struct LastCheckpoint {
 }
 
 impl LastCheckpoint {
-    pub fn parse(cursor: Option<&str>, handle: Option<&str>) -> Option<Arc<LastCheckpoint>> {
-        let (history, position) = (handle::parse(handle?)?.history(), Position(cursor?.parse().ok()?));
-        Some(Arc::new(LastCheckpoint { history, position }))
+    pub fn new(position: Position, handle: Handle) -> Arc<LastCheckpoint> {
+        Arc::new(LastCheckpoint { history: handle.history(), position })
     }
 
     /// Waits until the node has come as far, and returns the least position that the next checkpoint may have. Any

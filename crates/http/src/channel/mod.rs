@@ -1,9 +1,12 @@
 //! Channels: many shapes on one connection, at one position. `docs/protocol.md` describes the protocol.
 //!
-//! The serve role's [`Channel`](sv_serve::Channel) decides what may be sent. Here `session` carries out the client's
-//! `frames`, authorises each `member` as its HTTP request would be, and encodes the answers. Both transports,
-//! `websocket` and `post`, only carry the session's frames, and `local` does so with no connection.
+//! On the side with the socket, `reception` carries out the client's `frames` and keeps a `record` of its shapes. Both
+//! transports, `websocket` and `post`, only carry its frames, and `local` does so with no connection.
+//!
+//! On a worker, the serve role's [`Channel`](sv_serve::Channel) decides what may be sent. There `session` admits each
+//! `member`, and writes the answers in the transport's `encoding`.
 
+mod encoding;
 mod first_page;
 pub mod frames;
 pub mod local;
@@ -11,5 +14,7 @@ mod member;
 pub mod names;
 pub mod opening;
 pub mod post;
-mod session;
+mod reception;
+mod record;
+pub mod session;
 pub mod websocket;

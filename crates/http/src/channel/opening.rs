@@ -6,12 +6,14 @@ use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::{Method, StatusCode, Uri, Version};
 
 use super::post::Post;
-use super::session::{SESSION_BYTES, Session};
+use super::reception::{CHANNEL_BYTES, Reception};
 use super::websocket::{Handshake, Upgrade};
-use crate::admission::Admission;
+use crate::access::gate::Gate;
+use crate::link::orders::Encoding;
 use crate::transport::callers::Caller;
 use crate::transport::jitter::jittered;
 use crate::transport::problem::Problem;
+use crate::upstream::Upstream;
 
 pub const PATH: &str = "/v1/channel";
 
@@ -59,23 +61,25 @@ impl Opening {
 
     pub fn open(
         self,
-        admission: &Arc<Admission>,
+        node: (&Arc<Gate>, &Upstream),
         caller: Arc<Caller>,
         method: &Method,
         body: hyper::body::Incoming,
         accepts_gzip: bool,
     ) -> Result<Opened, Problem> {
-        let config = &admission.gate.config;
-        caller.charge(SESSION_BYTES);
-        let session =
-            || Session::new(admission.clone(), caller, jittered(config.channel_heartbeat)).map(Box::new);
+        let config = &node.0.config;
+        caller.charge(CHANNEL_BYTES);
+        let reception = |encoding| Reception::new(node, caller, jittered(config.channel_heartbeat), encoding);
         match (method, self.handshake) {
             (&Method::GET, Some(handshake)) => {
-                Ok(Opened::WebSocket(Box::new(Upgrade::new(handshake, config.compress, session()?))))
+                let deflates = config.compress && handshake.offers_deflate;
+                let reception = reception((Encoding::WebSocket { deflates }, false))?;
+                Ok(Opened::WebSocket(Box::new(Upgrade::new(handshake, deflates, reception))))
             }
             (&Method::POST, _) => {
-                let (session, wants_gzip) = (session()?, config.compress && accepts_gzip);
-                Ok(Opened::Post(Box::new(Post { session, body, wants_gzip })))
+                let wants_gzip = config.compress && accepts_gzip;
+                let reception = reception((Encoding::Events, wants_gzip))?;
+                Ok(Opened::Post(Box::new(Post { reception, body, wants_gzip })))
             }
             _ => Err(Problem::other(
                 StatusCode::BAD_REQUEST,

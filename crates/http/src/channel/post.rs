@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::Abortable;
 use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
@@ -11,10 +10,9 @@ use hyper::StatusCode;
 use hyper::header::{CONTENT_ENCODING, HeaderValue};
 use tokio::time::timeout;
 
-use super::frames::{Close, MAX_FRAME_BYTES, NodeFrame};
-use super::session::{Incoming, SESSION_BYTES, Session};
+use super::frames::{Close, MAX_FRAME_BYTES};
+use super::reception::{CHANNEL_BYTES, Incoming, Reception};
 use crate::transport::body::Body;
-use crate::transport::gzip::{Gzip, WORTH_COMPRESSING_BYTES};
 use crate::transport::problem::Problem;
 use crate::transport::response::{self, Response};
 
@@ -23,25 +21,24 @@ const LINE_STEP_BYTES: usize = 2048;
 
 /// A request whose body has yet to be read. That is not done while it is routed, since HTTP/2 then reads nothing.
 pub struct Post {
-    pub(super) session: Box<Session>,
+    pub(super) reception: Box<Reception>,
     pub(super) body: hyper::body::Incoming,
     pub(super) wants_gzip: bool,
 }
 
 impl Post {
     pub async fn answer(self: Box<Self>, patience: Duration) -> Result<Response, Problem> {
-        let Post { mut session, body, wants_gzip } = *self;
+        let Post { mut reception, body, wants_gzip } = *self;
         let too_slow = |_| Problem::other(StatusCode::REQUEST_TIMEOUT, "the request's body took too long");
         let evicted =
             |_| Problem::Unavailable("too much memory is held by requests that have no credentials");
-        let (stranger, eviction) = session.caller().for_request();
-        stranger.charge(SESSION_BYTES);
-        session.stranger = Some(stranger);
-        let opening = Abortable::new(timeout(patience, receive_frames(&mut session, body)), eviction);
+        let (stranger, eviction) = reception.caller().for_request();
+        stranger.charge(CHANNEL_BYTES);
+        reception.stranger = Some(stranger);
+        let opening = Abortable::new(timeout(patience, receive_frames(&mut reception, body)), eviction);
         opening.await.map_err(evicted)?.map_err(too_slow)??;
-        session.stranger = None;
-        let mut gzip = wants_gzip.then(Gzip::default);
-        let writes = session.run(None::<stream::Empty<_>>).map(move |frames| Ok(encode(&frames, &mut gzip)));
+        reception.stranger = None;
+        let writes = reception.run(None::<stream::Empty<_>>).map(Ok);
         let mut response = response::uncached(StatusCode::OK, Body::Pieces(writes.boxed()));
         response::mark_as_events(response.headers_mut());
         response
@@ -52,55 +49,29 @@ impl Post {
 }
 
 /// Each frame is carried out before the next is read, since the first is what lets a caller send that much.
-async fn receive_frames(session: &mut Session, mut body: hyper::body::Incoming) -> Result<(), Close> {
-    let (mut line, caller) = (Vec::new(), session.caller().clone());
-    while !session.is_open() {
+async fn receive_frames(reception: &mut Reception, mut body: hyper::body::Incoming) -> Result<(), Close> {
+    let (mut line, caller) = (Vec::new(), reception.caller().clone());
+    while !reception.is_open() {
         // HTTP/2 reads from an anonymous caller only while this waits, since its credentials may take a while to check.
         let (frame, _routing) = caller.reading_until(body.frame()).await;
         let Some(frame) = frame else {
-            session.receive(Incoming::Frame(line)).await?;
-            return session.is_open().then_some(()).ok_or(Close::malformed("the last `open` is missing"));
+            reception.receive(Incoming::Frame(line)).await?;
+            return reception.is_open().then_some(()).ok_or(Close::malformed("the last `open` is missing"));
         };
         let bytes =
             frame.map_err(|_| Close::malformed("the body is cut short"))?.into_data().unwrap_or_default();
-        session.stranger.iter().for_each(|_| caller.refund_decoding(bytes.len()));
+        reception.stranger.iter().for_each(|_| caller.refund_decoding(bytes.len()));
         for part in bytes.split_inclusive(|byte| *byte == b'\n') {
             // What follows the first frame is not a stranger's, if that frame has a shape that is authorised.
-            session.stranger.iter().for_each(|stranger| stranger.charge_for_input(part.len()));
+            reception.stranger.iter().for_each(|stranger| stranger.charge_for_input(part.len()));
             line.reserve_exact((line.len() + part.len()).next_multiple_of(LINE_STEP_BYTES) - line.len());
             line.extend_from_slice(part);
             if line.len() > MAX_FRAME_BYTES + 1 {
                 return Err(Close::TooLarge);
-            } else if part.ends_with(b"\n") && !session.is_open() {
-                session.receive(Incoming::Frame(std::mem::take(&mut line))).await?;
+            } else if part.ends_with(b"\n") && !reception.is_open() {
+                reception.receive(Incoming::Frame(std::mem::take(&mut line))).await?;
             }
         }
     }
     Ok(())
-}
-
-fn encode(frames: &[NodeFrame], gzip: &mut Option<Gzip>) -> Bytes {
-    let mut out = Vec::new();
-    let mut text = Vec::with_capacity(frames.iter().map(|frame| frame.bytes() + 64).sum());
-    for frame in frames {
-        let (is_first, is_last) = frame.edges();
-        let (start, end) = (if is_first { "data: " } else { "" }, if is_last { "\n\n" } else { "" });
-        frame.with_text(|parts| {
-            for part in [&[start.as_bytes()], parts, &[end.as_bytes()]].into_iter().flatten() {
-                match gzip.as_mut().filter(|_| part.len() >= WORTH_COMPRESSING_BYTES) {
-                    Some(gzip) => {
-                        gzip.write(&mut out, &std::mem::take(&mut text));
-                        gzip.write(&mut out, part);
-                    }
-                    None => text.extend_from_slice(part),
-                }
-            }
-        });
-    }
-    let Some(open) = gzip else { return text.into() };
-    out.extend(open.piece(&text));
-    if matches!(frames.last(), Some(NodeFrame::Closed(_))) {
-        out.extend(gzip.take().into_iter().flat_map(Gzip::end));
-    }
-    out.into()
 }

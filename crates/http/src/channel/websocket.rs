@@ -1,9 +1,9 @@
 //! A channel over a WebSocket (RFC 6455), with one frame of the channel in each text message.
 //!
 //! The library only reads and writes the headers of WebSocket frames. Its socket type keeps buffers that never shrink,
-//! and a compressor for each connection would be larger still. Here an idle connection has no buffer, and each
-//! message is compressed by itself (RFC 7692), so that a large transaction is compressed once for all its clients.
+//! and a compressor for each connection would be larger still. Here an idle connection has neither.
 
+use std::future::poll_fn;
 use std::io::{self, Cursor};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -18,12 +18,12 @@ use tungstenite::handshake::derive_accept_key;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
-use super::frames::{Close, MAX_FRAME_BYTES, NodeFrame};
-use super::session::{Incoming, Session};
+use super::encoding::MAX_CONTROL_BYTES;
+use super::frames::{Close, MAX_FRAME_BYTES};
+use super::reception::{Incoming, Reception};
 use crate::transport::callers::Caller;
-use crate::transport::gzip::{self, WORTH_COMPRESSING_BYTES};
+use crate::transport::outlet::{Framing, OUTLET, Outlet};
 
-const MAX_CONTROL_BYTES: usize = 125;
 /// A socket that is closed with unread input is reset, and its client may then never see why. This is how long the
 /// input is read and discarded first.
 const LINGER: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ const LINGER: Duration = Duration::from_secs(1);
 /// A client's request to upgrade.
 pub struct Handshake {
     accept_key: String,
-    offers_deflate: bool,
+    pub(super) offers_deflate: bool,
 }
 
 impl Handshake {
@@ -59,12 +59,12 @@ impl Handshake {
 pub struct Upgrade {
     response: String,
     deflates: bool,
-    session: Box<Session>,
+    reception: Box<Reception>,
 }
 
 impl Upgrade {
-    pub(super) fn new(handshake: Handshake, may_compress: bool, session: Box<Session>) -> Upgrade {
-        let (key, deflates) = (handshake.accept_key, may_compress && handshake.offers_deflate);
+    pub(super) fn new(handshake: Handshake, deflates: bool, reception: Box<Reception>) -> Upgrade {
+        let key = handshake.accept_key;
         let extension = "sec-websocket-extensions: \
             permessage-deflate; server_no_context_takeover; client_no_context_takeover\r\n";
         let response = format!(
@@ -72,72 +72,29 @@ impl Upgrade {
              sec-websocket-accept: {key}\r\n{}\r\n",
             if deflates { extension } else { "" }
         );
-        Upgrade { response, deflates, session }
+        Upgrade { response, deflates, reception }
     }
 
-    pub async fn serve<T>(self: Box<Self>, mut transport: T) -> io::Result<()>
+    pub async fn serve<T>(self: Box<Self>, mut socket: Outlet<T>) -> io::Result<()>
     where
-        T: AsyncRead + AsyncWrite + Unpin + Send,
+        T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let Upgrade { response, deflates, session } = *{ self };
-        transport.write_all({ response }.as_bytes()).await?;
-        let (mut input, mut output) = tokio::io::split(transport);
-        let (decoder, caller) = (Decoder::new(deflates), session.caller().clone());
-        let mut writes = session.run(Some(Reader { input: &mut input, decoder, caller }));
-        while let Some(bytes) = writes.next().await.map(|frames| encode(&frames, deflates)) {
-            output.write_all(&bytes).await?;
-            output.flush().await?;
+        let Upgrade { response, deflates, reception } = *{ self };
+        socket.write_all({ response }.as_bytes()).await?;
+        let (decoder, caller) = (Decoder::new(deflates), reception.caller().clone());
+        let mut writes = reception.run(Some(Reader { input: socket.clone(), decoder, caller }));
+        let outlet = socket.lend(Framing::None);
+        while let Some(bytes) =
+            poll_fn(|context| OUTLET.sync_scope(outlet.clone(), || writes.poll_next_unpin(context))).await
+        {
+            socket.write_all(&{ bytes }).await?;
+            socket.flush().await?;
         }
         drop(writes);
-        output.shutdown().await?;
-        let (mut input, mut nowhere) = (tokio::io::AsyncReadExt::take(input, 16 << 20), tokio::io::sink());
+        socket.shutdown().await?;
+        let (mut input, mut nowhere) = (tokio::io::AsyncReadExt::take(socket, 16 << 20), tokio::io::sink());
         Box::pin(tokio::time::timeout(LINGER, tokio::io::copy(&mut input, &mut nowhere))).await?.map(drop)
     }
-}
-
-fn encode(frames: &[NodeFrame], deflates: bool) -> Vec<u8> {
-    let mut out = Vec::with_capacity(frames.iter().map(|frame| frame.bytes() + 64).sum());
-    for frame in frames {
-        let (is_first, is_final) = frame.edges();
-        let header = FrameHeader {
-            is_final,
-            ..header_of(OpCode::Data(if is_first { Data::Text } else { Data::Continue }))
-        };
-        frame.with_text(|parts| {
-            if !deflates || is_first && is_final && frame.bytes() < WORTH_COMPRESSING_BYTES {
-                return write_frame(&mut out, header, parts);
-            }
-            let mut deflated = Vec::new();
-            // A page has its shape's id and offset, so nobody else is sent the same text.
-            let write =
-                if let NodeFrame::Text(_) = frame { gzip::write_unshared } else { gzip::write_blocks };
-            parts.iter().for_each(|part| write(&mut deflated, part));
-            // A message ends with an empty block, of which the receiver supplies all but the first byte.
-            deflated.extend(is_final.then_some(0));
-            write_frame(&mut out, FrameHeader { rsv1: is_first, ..header }, &[&deflated]);
-        });
-        match frame {
-            NodeFrame::Pong(payload) => {
-                write_frame(&mut out, header_of(OpCode::Control(Control::Pong)), &[payload])
-            }
-            NodeFrame::Closed(close) => {
-                let reason = &close.reason()[..close.reason().floor_char_boundary(MAX_CONTROL_BYTES - 2)];
-                let payload = [&close.code().to_be_bytes(), reason.as_bytes()];
-                write_frame(&mut out, header_of(OpCode::Control(Control::Close)), &payload);
-            }
-            NodeFrame::Changes(..) | NodeFrame::Part { .. } | NodeFrame::Text(_) => {}
-        }
-    }
-    out
-}
-
-fn header_of(opcode: OpCode) -> FrameHeader {
-    FrameHeader { opcode, ..FrameHeader::default() }
-}
-
-fn write_frame(out: &mut Vec<u8>, header: FrameHeader, payload: &[&[u8]]) {
-    header.format(payload.iter().map(|part| part.len() as u64).sum(), out).expect("memory takes any write");
-    payload.iter().for_each(|part| out.extend_from_slice(part));
 }
 
 struct Reader<R> {

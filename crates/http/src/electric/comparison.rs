@@ -12,7 +12,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_model::{Cell, Row, Slot};
 use sv_query::{Plan, Shape};
@@ -54,13 +54,13 @@ struct Request {
     wanted: Option<String>,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Comparison {
     seed: Hash,
     step: Step,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 enum Step {
     Table { cells: u32 },
     Rows { wanted: BTreeSet<Hash> },

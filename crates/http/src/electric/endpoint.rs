@@ -5,27 +5,28 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use hyper::header::{HeaderValue, RETRY_AFTER};
+use hyper::header::HeaderValue;
 use hyper::{Method, StatusCode, Uri};
 use sv_ports::Ingest;
 use sv_query::{Query, Shape};
-use sv_serve::Serve;
 use tokio::time::{Instant, timeout};
 
 use super::comparison::Comparison;
+use super::exchange::Exchange;
 use super::reply::{Preferences, TICKET};
 use super::request::{Continuation, Mode};
-use super::shapes::Shapes;
 use crate::access::gate::{Authorized, Gate};
 use crate::access::parameters::{NO_SUBSETS, Parameters};
-use crate::access::rules::Grant;
+use crate::access::rules::Permit;
+use crate::access::warrant::Deadline;
+use crate::config::Config;
+use crate::link::orders::{Question, Settings};
 use crate::stream::handle;
-use crate::stream::offset::Offset;
 use crate::transport::body::Body;
 use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
-use crate::transport::request_log::{self, Subject};
 use crate::transport::response::{self, Response};
+use crate::upstream::Upstream;
 
 /// A response holds nothing that was committed after its token expired. So from then on it is cut off only if its client
 /// takes none of it for this long, since a transaction that outlasts each token would otherwise never arrive.
@@ -37,36 +38,36 @@ const MAX_POST_BYTES: usize = 256 << 10;
 /// An authorised request for a shape. It owns its data, so the connection's buffers can be freed while it
 /// waits.
 pub struct ShapeRequest {
-    shape: Shape,
-    continuation: Continuation,
-    preferences: Preferences,
-    grant: Option<Grant>,
+    question: Box<Question>,
+    permit: Option<Permit>,
     ticket: Option<HeaderValue>,
+    drain: Drain,
 }
 
 impl ShapeRequest {
     pub async fn read(
         gate: &Gate,
-        Authorized { parameters, shape, grant, holder }: Authorized<'_>,
+        (parameters, (mut warrant, permit)): (Parameters<'_>, Authorized),
         (method, uri): (&Method, &Uri),
         mut preferences: Preferences,
         body: Incoming,
         drain: &Drain,
     ) -> Result<Box<ShapeRequest>, Problem> {
-        let ticket_for = parameters.ticket_for.as_deref().filter(|_| grant.is_none());
+        let ticket_for = parameters.ticket_for.as_deref().filter(|_| permit.is_none());
         let mut ticket = ticket_for.map(|user| gate.issue_ticket(user, uri)).transpose()?;
         let body = match *method {
             Method::POST => Box::pin(read_body(body, gate.config.request_timeout)).await?,
             _ => Bytes::new(),
         };
         let may_gzip = gate.config.compress && preferences.gzip;
-        let mut continuation = Continuation { may_gzip, drain: drain.clone(), ..parameters.continuation()? };
-        continuation.holder = holder.map(|holder| gate.vouching(holder, grant.as_ref(), continuation.handle));
-        continuation.expiry = match &grant {
-            Some(grant) => Some(grant.expiry),
-            None => holder.map(|_| Instant::now() + gate.consent().least()),
-        };
-        continuation.comparison = Comparison::read(&body, &shape, &continuation.offset)?;
+        let mut continuation = Continuation { may_gzip, ..parameters.continuation()? };
+        continuation.expiry = permit.as_ref().map(|permit| Deadline(permit.expiry));
+        // A caller with the secret has its proxy's consent.
+        if let Some(holder) = warrant.holder.as_mut().filter(|_| permit.is_none()) {
+            *holder = holder.during(Some(gate.consent().term(continuation.handle)));
+            continuation.expiry = Some(Deadline(Instant::now() + gate.consent().least()));
+        }
+        continuation.comparison = Comparison::read(&body, &warrant.shape, &continuation.offset)?;
         preferences.schema_in_body = parameters.takes_schema_in_body;
         if parameters.asks_for_subset || continuation.comparison.is_none() && !body.is_empty() {
             return Err(Problem::invalid("subset", NO_SUBSETS));
@@ -78,48 +79,32 @@ impl ShapeRequest {
         }
         let ticket = ticket.map(response::value);
         // A browser's cache would give a response to any site's page, without asking the node about that site.
-        preferences.public = holder.is_none() && method != Method::POST && !gate.config.local_sites_only;
-        Ok(Box::new(ShapeRequest { shape, continuation, preferences, grant, ticket }))
+        preferences.public =
+            warrant.holder.is_none() && method != Method::POST && !gate.config.local_sites_only;
+        let Config { heartbeat, page_timeout, cache_max_age, .. } = gate.config;
+        let settings =
+            Settings { cipher: gate.access.cipher.clone(), heartbeat, page_timeout, cache_max_age };
+        let question = Box::new(Question { warrant, continuation, preferences, settings, mark: None });
+        Ok(Box::new(ShapeRequest { question, permit, ticket, drain: drain.clone() }))
     }
 
     pub fn is_live(&self) -> bool {
-        self.continuation.mode != Mode::CatchUp
+        self.question.continuation.mode != Mode::CatchUp
     }
 
-    /// The response keeps the request's grant until it has been sent.
-    pub async fn answer(mut self: Box<Self>, shapes: &Shapes) -> Response {
-        let began = Instant::now();
-        let mut response = self.reply(shapes).await.unwrap_or_else(|problem| {
-            request_log::refused(Subject::Shape(&self.shape), &problem);
-            problem.into_response()
-        });
-        if response.status() == StatusCode::BAD_REQUEST && Box::pin(self.cannot_be_planned(shapes)).await {
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
-        }
-        if !self.is_live() {
-            request_log::answered(&self.shape, began.elapsed());
-        }
-        if let Some(ticket) = self.ticket.take().filter(|_| response.status().is_success()) {
+    /// The response keeps the request's permit until it has been sent.
+    pub async fn answer(self: Box<Self>, upstream: &Upstream) -> Result<Response, Problem> {
+        let ShapeRequest { question, permit, ticket, drain } = *{ self };
+        let mut response = Exchange::ask(upstream, question, drain).await?;
+        if let Some(ticket) = ticket.filter(|_| response.status().is_success()) {
             response.headers_mut().insert(TICKET, ticket);
         }
-        match self.grant.take() {
-            Some(grant) => response.map(|body| {
-                body.until_idle(grant.expiry + EXPIRED_BODY_GRACE, EXPIRED_BODY_PATIENCE).holding(grant)
+        Ok(match permit {
+            Some(permit) => response.map(|body| {
+                body.until_idle(permit.expiry + EXPIRED_BODY_GRACE, EXPIRED_BODY_PATIENCE).holding(permit)
             }),
             None => response,
-        }
-    }
-
-    /// Whether a first sync is refused before any row is read. A deploy may end that, and asking again costs little.
-    async fn cannot_be_planned(&self, shapes: &Shapes) -> bool {
-        self.continuation.offset == Offset::Start && shapes.serve.subscribe(&self.shape).await.is_err()
-    }
-
-    async fn reply(&self, shapes: &Shapes) -> Result<Response, Problem> {
-        let ShapeRequest { shape, continuation, preferences, grant, .. } = self;
-        let (grant, config) = (grant.as_ref(), &shapes.admission.gate.config);
-        let reply = shapes.serve.replanning(|| shapes.answer(shape, continuation, grant)).await?;
-        Ok(reply.into_response(shape, continuation, preferences, config))
+        })
     }
 }
 
@@ -136,26 +121,26 @@ async fn read_body(body: Incoming, patience: Duration) -> Result<Bytes, Problem>
 
 /// Makes the clients of a shape, or of a whole table, refetch.
 pub async fn delete(
-    serve: &Serve,
+    upstream: &Upstream,
     ingest: &dyn Ingest,
     mut parameters: Parameters<'_>,
 ) -> Result<Response, Problem> {
-    serve.health()?;
+    upstream.health()?;
     let not_found = || Problem::other(StatusCode::NOT_FOUND, "there is no such shape");
-    let epoch = serve.status().epoch.ok_or_else(not_found)?;
+    let epoch = upstream.epoch().ok_or_else(not_found)?;
     let (table, query) = if let Some(handle) = &parameters.handle {
         let handle = handle::parse(handle).filter(|handle| handle.identity.epoch == epoch);
         handle.map(|handle| (handle.table, Some(handle.identity.query))).ok_or_else(not_found)?
     } else {
         let shape = parameters.shape()?;
         let query = Query::parse(&shape)?;
-        let table = serve.catalog().table_named(&query.tables()[0]).ok_or_else(not_found)?.id;
+        let table = upstream.catalog().table_named(&query.tables()[0]).ok_or_else(not_found)?.id;
         let whole_table = shape == Shape { table: shape.table.clone(), ..Shape::default() };
         (table, (!whole_table).then(|| query.hash()))
     };
     let position = ingest.delete_shape(table, query).await?;
     // The shape is already deleted. This node waits to see that, because the caller's next request may come
     // here.
-    _ = serve.reach(epoch, position).await;
+    _ = upstream.reach(epoch, position).await;
     Ok(response::uncached(StatusCode::ACCEPTED, Body::default()))
 }

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::request::{Continuation, Mode};
 use crate::access::crossing::LAPSED;
 use crate::access::holder::Holder;
-use crate::access::rules::Grant;
+use crate::access::warrant::Grant;
 use crate::admission::{Admission, confirm};
 use crate::stream::framer::Dialect;
 use crate::stream::offset::Offset;

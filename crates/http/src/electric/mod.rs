@@ -1,11 +1,14 @@
 //! Electric's HTTP shape protocol. `docs/protocol.md` describes it from outside.
 //!
-//! `request` parses the query string. `shapes` then asks the serve role for a page of rows (`page_start`, `pages`),
-//! for the changes since an offset, or for a stream of them (`events`, `relay`), and `reply` adds the headers.
+//! On the side with the socket, `endpoint` and `request` parse the query string, and an `exchange` sends it to a worker.
+//! For its `answer`, `shapes` asks the serve role for a page of rows (`page_start`, `pages`), for the changes since an offset,
+//! or for a stream of them (`events`, `relay`), and `reply` adds the headers.
 
+pub mod answer;
 mod comparison;
 pub mod endpoint;
 pub mod events;
+mod exchange;
 #[cfg(test)]
 mod fuzz;
 mod growth;

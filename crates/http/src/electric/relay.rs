@@ -1,8 +1,8 @@
 //! Frames a subscription's changes once, and writes them to its event streams in a loop.
 //!
-//! Waking a connection's own task costs nearly as much as the write, since its memory is cold. So a stream that is up to
+//! Waking a stream's own task costs more than the write, since its memory is cold. So a stream that is up to
 //! date takes a seat in a relay, and sleeps. A relay does only the usual thing: whole transactions that fit in a piece, to
-//! a socket that takes them. For anything else it wakes the stream, which goes on by itself from where its seat has come.
+//! a client that has room for them. For anything else it wakes the stream, which goes on by itself from where its seat has come.
 //! `journal/relays.md` has the measurements.
 
 use std::sync::{Arc, Weak};
@@ -13,15 +13,16 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use sv_model::Position;
-use sv_serve::{Chunk, Feed};
+use sv_serve::{Chunk, Feed, Handle};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::link::line::Line;
+use crate::link::messages::{Mark, Note, Standing, Write};
 use crate::stream::framer::{Dialect, Framer};
 use crate::transport::gzip::Gzip;
-use crate::transport::outlet::{self, OUTLET, Outlet};
 
-/// A stream that leaves can wait for this many writes, and larger audiences are written to by several threads.
+/// A stream that leaves can wait for this many writes, and a relay lets other tasks run after as many.
 const SEATS: usize = 64;
 
 /// Streams with the same key have the same text for the same events.
@@ -29,6 +30,35 @@ type Key = (usize, Dialect);
 
 /// Streams' timers go off together this often. Each would otherwise wake the process by itself.
 const TIMER_STEP: Duration = Duration::from_millis(32);
+
+/// One event stream's way to its client.
+pub struct Writer {
+    pub line: Line,
+    pub mark: Mark,
+}
+
+impl Writer {
+    pub async fn write(&mut self, text: Bytes, standing: Standing) {
+        self.mark.standing = standing;
+        self.comment(text, None).await;
+    }
+
+    /// Writes text that leaves the client where it was, perhaps with a new handle.
+    pub async fn comment(&mut self, text: Bytes, handle: Option<Handle>) {
+        let bytes = self.mark.gzip.as_mut().map(|gzip| gzip.piece(&text).into()).unwrap_or(text);
+        let notes = Vec::from_iter(handle.map(|_| Note { key: 0, handle }));
+        if !self.line.write_now(Write { bytes, mark: self.mark, notes }) {
+            self.line.room().await;
+        }
+    }
+
+    pub fn end(self) {
+        if let Some(gzip) = self.mark.gzip {
+            let mark = self.mark.with(Standing::Torn, None);
+            self.line.write_now(Write { bytes: gzip.end().into(), mark, notes: Vec::new() });
+        }
+    }
+}
 
 pub struct Relays {
     /// For each key, the relay that takes new streams. A stream leaves at each heartbeat, so the others empty in time.
@@ -60,12 +90,12 @@ pub struct Place {
     /// It has been sent every event through here.
     pub at: Position,
     pub sent: Instant,
-    pub gzip: Option<Gzip>,
+    pub mark: Mark,
 }
 
 struct Occupant {
     place: Place,
-    outlet: Outlet,
+    line: Line,
     /// Nothing is written to it from then on.
     expiry: Option<Instant>,
     /// It is taken when the stream is told to leave.
@@ -85,17 +115,15 @@ impl Relays {
         self.began + Duration::from_nanos(((due - self.began).as_nanos() as u64).next_multiple_of(step))
     }
 
-    /// Takes `gzip`, if it returns a seat. There is none for a feed that is behind the others, which must first send
+    /// There is no seat for a feed that is behind the others, which must first send
     /// what they have had. Nor is there for a lone client, whose relay would take a kilobyte to save a tenth of a write.
-    /// All that the stream has given must have been written.
     pub fn seat(
         self: &Arc<Self>,
         (feed, framer): (&Feed, &Framer),
-        (sent, gzip): (Instant, &mut Option<Gzip>),
+        (sent, writer): (Instant, &Writer),
         expiry: Option<Instant>,
     ) -> Option<Seat> {
-        let (at, outlet) =
-            (feed.live_position().filter(|_| feed.has_company())?, OUTLET.try_with(Outlet::clone).ok()?);
+        let at = feed.live_position().filter(|_| feed.has_company())?;
         let key = (feed.tail_id(), framer.dialect());
         let open = self.open.lock().get(&key).and_then(Weak::upgrade);
         let relay = open.filter(|relay| relay.audience.lock().free_seat().is_some()).unwrap_or_else(|| {
@@ -112,8 +140,8 @@ impl Relays {
             audience.seats.reserve_exact(1);
             audience.seats.push(None);
         }
-        let (place, waker) = (Place { at, sent, gzip: gzip.take() }, Some(Waker::noop().clone()));
-        audience.seats[index] = Some(Occupant { place, outlet, expiry, waker });
+        let (place, waker) = (Place { at, sent, mark: writer.mark }, Some(Waker::noop().clone()));
+        audience.seats[index] = Some(Occupant { place, line: writer.line.clone(), expiry, waker });
         drop(audience);
         Some(Seat { relay, index: Some(index) })
     }
@@ -139,7 +167,7 @@ impl Seat {
         Poll::Pending
     }
 
-    /// The stream must then flush its connection, which may hold the rest of a write.
+    /// The stream must then wait until its client has room.
     pub fn leave(mut self) -> Place {
         self.vacate().expect("only its stream empties a seat").place
     }
@@ -161,8 +189,8 @@ async fn relay(mut feed: Feed, framer: Framer, audience: Arc<Mutex<Audience>>) {
         && let Some(through) = chunk.through
     {
         let (Some(first), Some(last)) = (chunk.events.first(), chunk.events.last()) else { continue };
-        let Some(text) = frame(&feed, &chunk, through, framer.fork()).await else { break };
-        audience.lock().write(&text, [first.candidate.position, last.candidate.position, through]);
+        let Some((text, mark)) = frame(&feed, &chunk, through, framer.fork()).await else { break };
+        audience.lock().write(&text, [first.candidate.position, last.candidate.position], mark);
         drop((chunk, text));
         tokio::task::consume_budget().await;
     }
@@ -172,15 +200,15 @@ async fn relay(mut feed: Feed, framer: Framer, audience: Arc<Mutex<Audience>>) {
 }
 
 /// `None` if it does not fit in a piece, or in a turn.
-async fn frame(feed: &Feed, chunk: &Chunk, through: Position, mut framer: Framer) -> Option<Bytes> {
+async fn frame(feed: &Feed, chunk: &Chunk, through: Position, mut framer: Framer) -> Option<(Bytes, Mark)> {
     for event in chunk.events.iter() {
         framer.change(event);
         if framer.is_full() || framer.has_added_a_run() {
             return None;
         }
     }
-    framer.up_to_date_with(feed, through).await.ok()?;
-    Some(framer.take())
+    let witness = framer.up_to_date_with(feed, through).await.ok()?;
+    Some((framer.take(), Mark::at(through, witness)))
 }
 
 impl Audience {
@@ -189,33 +217,30 @@ impl Audience {
         (index < SEATS && self.after.is_some()).then_some(index)
     }
 
-    /// Writes the text of the events from `first` to `last`, which leads to `through`.
-    fn write(&mut self, text: &[u8], [first, last, through]: [Position; 3]) {
-        let (now, mut plain, mut compressed) = (Instant::now(), None, None);
-        let mut writes = 0;
+    /// Writes the text of the events from `first` to `last`, which leads to the mark.
+    fn write(&mut self, text: &Bytes, [first, last]: [Position; 2], mark: Mark) {
+        let (now, mut compressed) = (Instant::now(), None);
         self.after = Some(last);
         // A stream may have sent these events itself before it came.
         for occupant in self.seats.iter_mut().flatten().filter(|it| it.waker.is_some() && it.place.at < last)
         {
-            let Occupant { place, outlet, expiry, .. } = occupant;
+            let Occupant { place, line, expiry, .. } = occupant;
             if place.at >= first || expiry.is_some_and(|expiry| expiry <= now) {
                 occupant.dismiss();
                 continue;
             }
-            let bytes = match &mut place.gzip {
-                None => plain.get_or_insert_with(|| outlet::chunk(text)),
+            let bytes = match &mut place.mark.gzip {
+                None => text,
                 Some(gzip) => {
                     gzip.count(text);
-                    compressed.get_or_insert_with(|| outlet::chunk(&Gzip::later_piece(text)))
+                    compressed.get_or_insert_with(|| Bytes::from(Gzip::later_piece(text)))
                 }
             };
-            (place.at, place.sent) = (through, now);
-            writes += 1;
-            if !outlet.write_now(bytes) {
+            *place = Place { at: mark.position, sent: now, mark: Mark { gzip: place.mark.gzip, ..mark } };
+            if !line.write_now(Write { bytes: bytes.clone(), mark: place.mark, notes: Vec::new() }) {
                 occupant.dismiss();
             }
         }
-        metrics::counter!("sharedview_relayed_writes_total").increment(writes);
     }
 }
 
@@ -227,32 +252,36 @@ impl Occupant {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
-
     use super::*;
+    use crate::link::line::Outbox;
+    use crate::link::messages::CREDIT_BYTES;
 
     #[tokio::test]
     async fn a_stream_is_written_to_only_if_it_lacks_all_the_events_and_may_have_them() {
-        const CHUNK: &str = "4\r\ntext\r\n";
         let now = Instant::now();
-        for (at, expiry, room, expected) in [
-            (9, None, 100, (30, true, CHUNK)),
-            (9, None, 5, (30, false, CHUNK)),
-            (9, Some(now), 100, (9, false, "")),
-            (10, None, 100, (10, false, "")),
-            (20, None, 100, (20, true, "")),
+        for (at, expiry, bytes, expected) in [
+            (9, None, 4, (30, true, 1)),
+            (9, None, CREDIT_BYTES, (30, false, 1)),
+            (9, Some(now), 4, (9, false, 0)),
+            (10, None, 4, (10, false, 0)),
+            (20, None, 4, (20, true, 0)),
         ] {
-            let (socket, mut client) = duplex(room);
-            let (mut outlet, place) =
-                (Outlet::new(socket), Place { at: Position(at), sent: now, gzip: None });
-            let occupant =
-                Occupant { place, outlet: outlet.lend(), expiry, waker: Some(Waker::noop().clone()) };
+            let (outbox, place) =
+                (Arc::<Outbox>::default(), Place { at: Position(at), sent: now, mark: Mark::default() });
+            let occupant = Occupant {
+                place,
+                line: Line::new(0, outbox.clone()),
+                expiry,
+                waker: Some(Waker::noop().clone()),
+            };
             let mut audience = Audience { after: Some(Position(5)), seats: vec![Some(occupant)] };
-            audience.write(b"text", [10, 20, 30].map(Position));
-            let mut text = String::new();
-            tokio::try_join!(outlet.shutdown(), client.read_to_string(&mut text)).unwrap();
+            audience.write(
+                &vec![0; bytes as usize].into(),
+                [10, 20].map(Position),
+                Mark::at(Position(30), None),
+            );
             let Occupant { place, waker, .. } = audience.seats[0].take().unwrap();
-            assert_eq!((place.at.0, waker.is_some(), &*text), expected);
+            assert_eq!((place.at.0, waker.is_some(), outbox.take_turn().len()), expected);
         }
     }
 }

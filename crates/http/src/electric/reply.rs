@@ -5,14 +5,15 @@
 //! cached only briefly.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::StatusCode;
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
+use serde::{Deserialize, Serialize};
 use sv_model::Witness;
 use sv_query::{Plan, Shape};
 use sv_serve::Handle;
 
-use crate::config::Config;
 use crate::electric::request::{Continuation, Mode};
 use crate::stream::cursor;
 use crate::stream::handle;
@@ -36,6 +37,7 @@ const MAX_SHORT_TICKET_BYTES: usize = 1024;
 
 /// The request headers that affect the form of the response. They are copied, since a borrowed header would
 /// keep the connection's read buffer alive for the whole of a long poll.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Preferences {
     pub gzip: bool,
     if_none_match: Option<String>,
@@ -91,13 +93,13 @@ impl Reply {
         shape: &Shape,
         continuation: &Continuation,
         preferences: &Preferences,
-        config: &Config,
+        max_age: Duration,
     ) -> Response {
         let mut headers = HeaderMap::with_capacity(12);
         let mut status = StatusCode::OK;
         headers.insert(HANDLE, value(continuation.lift.handle_text(self.handle)));
         headers.insert(OFFSET, value(shown(&self.offset, continuation).text(self.witness)));
-        headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, config));
+        headers.insert(header::CACHE_CONTROL, self.cache_control(continuation, preferences, max_age));
         headers.insert(header::CONTENT_TYPE, JSON);
         if self.up_to_date {
             headers.insert(UP_TO_DATE, HeaderValue::from_static("true"));
@@ -132,14 +134,14 @@ impl Reply {
         &self,
         continuation: &Continuation,
         preferences: &Preferences,
-        config: &Config,
+        max_age: Duration,
     ) -> HeaderValue {
         HeaderValue::from_static(match (continuation.mode, &continuation.offset) {
             _ if !preferences.public => "private, no-store",
             (Mode::Events, _) | (_, Offset::Now) => return NO_STORE,
             (Mode::LongPoll, _) => "public, max-age=5, stale-while-revalidate=5",
             _ if !self.up_to_date => {
-                return value(format_args!("public, max-age={}", config.cache_max_age.as_secs()));
+                return value(format_args!("public, max-age={}", max_age.as_secs()));
             }
             // One second lets a shared cache answer a burst of clients, and a browser that reloads still gets
             // current rows.

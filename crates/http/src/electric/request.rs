@@ -1,20 +1,21 @@
 //! Reads from a request's parameters where its client is, and how it wants to go on.
 
+use serde::{Deserialize, Serialize};
 use sv_model::{Position, Witness};
 use sv_query::HOW_TO_PAGE;
 use sv_serve::{Handle, Resumption};
 
 use crate::access::holder::Holder;
 use crate::access::parameters::{Parameters, Text};
+use crate::access::warrant::Deadline;
 use crate::electric::comparison::Comparison;
 use crate::stream::framer::Dialect;
 use crate::stream::handle;
 use crate::stream::lift::Lift;
 use crate::stream::offset::{self, Offset};
-use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {
     /// The request is not live, and is answered at once.
     CatchUp,
@@ -23,17 +24,20 @@ pub enum Mode {
 }
 
 /// Where a client is in its stream, and how it wants to receive the rest.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Continuation {
     pub offset: Offset,
     /// The one that came with the offset.
     pub witness: Option<Witness>,
     /// `None` if the client sent no handle, or one that this engine did not issue.
+    #[serde(with = "handle::as_text")]
     pub handle: Option<Handle>,
-    /// Whose seal the handle must have. It comes from authorising the request.
+    /// Whose seal the handle must have. The worker takes it from the warrant.
+    #[serde(skip)]
     pub holder: Option<Holder>,
     /// When its token or its proxy's consent expires, and a live response must end.
-    pub expiry: Option<tokio::time::Instant>,
+    pub expiry: Option<Deadline>,
+    #[serde(with = "handle::as_text")]
     pub expired_handle: Option<Handle>,
     /// If it is set, the handle and the offset are those of the same window with this smaller limit.
     pub grows_from: Option<std::num::NonZeroU32>,
@@ -45,8 +49,6 @@ pub struct Continuation {
     pub is_padded: bool,
     /// Whether the response may be compressed. It comes from the request's headers.
     pub may_gzip: bool,
-    /// That of the request's connection.
-    pub drain: Drain,
     /// The client did not ask for a first sync, so a refetch would not make up for changes that it missed.
     pub wants_only_changes: bool,
     pub cursor: u64,
@@ -115,7 +117,6 @@ impl Parameters<'_> {
             mode,
             is_padded: mode == Mode::Events && self.experimental_live_sse.is_some(),
             may_gzip: false,
-            drain: Drain::default(),
             lift,
             seen: seen.filter(|_| self.names_full_log()),
             wants_only_changes: self.wants_only_changes(),

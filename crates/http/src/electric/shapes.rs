@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_stream::try_stream;
-use futures::StreamExt;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use sv_model::Position;
 use sv_query::Shape;
 use sv_serve::{
@@ -16,23 +17,27 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::access::cipher::Cipher;
-use crate::access::gate::Gate;
 use crate::access::holder::sealed;
 use crate::access::quota::Meter;
-use crate::access::rules::Grant;
+use crate::access::warrant::Grant;
 use crate::admission::{Admission, check_expiry, confirm};
 use crate::electric::comparison::ComparisonMemory;
 use crate::electric::events::events;
 use crate::electric::growth::SmallerWindow;
 use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
-use crate::electric::relay::Relays;
+use crate::electric::relay::{Relays, Writer};
 use crate::electric::reply::Reply;
 use crate::electric::request::{Continuation, Mode};
+use crate::link::line::Line;
+use crate::link::messages::Mark;
+use crate::link::orders::{Question, Settings};
 use crate::pages::PageReader;
 use crate::stream::framer::{Dialect, Format, Framer};
 use crate::stream::lift::Lift;
 use crate::stream::offset::{Offset, PageToken};
 use crate::transport::body::Body;
+use crate::transport::drain::Drain;
+use crate::transport::gzip::Gzip;
 use crate::transport::jitter::jittered;
 use crate::transport::problem::Problem;
 
@@ -42,30 +47,39 @@ const HELD_UP: Refusal =
 /// An event stream whose client compares the time ends after this long, so that its next request meets the user's budget.
 const TIME_FILTER_STREAM: Duration = Duration::from_secs(30);
 
-pub struct Shapes {
-    pub serve: Serve,
-    pub admission: Arc<Admission>,
-    heartbeat: Duration,
-    pub page_timeout: Duration,
+/// What a worker's requests share.
+#[derive(Default)]
+pub struct ShapesMemory {
     known_cursors: KnownCursors,
     comparisons: ComparisonMemory,
-    cipher: Cipher,
     relays: Arc<Relays>,
 }
 
+/// All that one request is answered with.
+pub struct Shapes {
+    pub serve: Serve,
+    pub admission: Arc<Admission>,
+    memory: Arc<ShapesMemory>,
+    heartbeat: Duration,
+    page_timeout: Duration,
+    cipher: Cipher,
+    /// An event stream writes to it by itself.
+    line: Line,
+    /// Where another worker has left the event stream.
+    mark: Option<Mark>,
+    drain: Drain,
+}
+
 impl Shapes {
-    pub fn new(admission: Arc<Admission>) -> Shapes {
-        let Gate { config, access } = &*admission.gate;
-        Shapes {
-            serve: admission.serve.clone(),
-            heartbeat: config.heartbeat,
-            page_timeout: config.page_timeout,
-            known_cursors: KnownCursors::default(),
-            comparisons: ComparisonMemory::default(),
-            cipher: access.cipher.clone(),
-            relays: Arc::default(),
-            admission,
-        }
+    pub fn new(
+        (admission, memory): (Arc<Admission>, Arc<ShapesMemory>),
+        question: &Question,
+        line: Line,
+        drain: Drain,
+    ) -> Shapes {
+        let Settings { cipher, heartbeat, page_timeout, .. } = question.settings.clone();
+        let (serve, mark) = (admission.serve.clone(), question.mark);
+        Shapes { serve, admission, memory, heartbeat, page_timeout, cipher, line, mark, drain }
     }
 
     /// A request with a token has a grant, and a live response then ends when the token expires.
@@ -237,7 +251,7 @@ impl Shapes {
         let is_on_its_way = !up_to_date && offset != continuation.offset && continuation.comparison.is_none();
         if let Some(grant) = grant
             && is_on_its_way
-            && self.admission.gate.access.max_offset_age().is_some()
+            && grant.max_offset_age.is_some()
         {
             handle = grant.holder.with_receipt(handle, &offset);
         }
@@ -261,13 +275,13 @@ impl Shapes {
             None => Offset::Through(at),
         };
         if let Some(comparison) = &continuation.comparison {
-            let shared = (&self.known_cursors, &self.comparisons);
+            let shared = (&self.memory.known_cursors, &self.memory.comparisons);
             let (next, body) = comparison.answer((reader, start.unwrap_or_default()), shared, meter).await?;
             return Ok((offset_of(next), false, body.until(Instant::now() + self.page_timeout)));
         }
         let is_first = start.is_none();
         let FoundPage { rows, skip, next } =
-            start.unwrap_or_default().read(&mut reader, &self.known_cursors, meter).await?;
+            start.unwrap_or_default().read(&mut reader, &self.memory.known_cursors, meter).await?;
         let subscription = &reader.subscription;
         let up_to_date = is_first && reader.after.is_none() && next.is_none();
         let offset = offset_of(next);
@@ -294,9 +308,9 @@ impl Shapes {
         grant: Option<&Grant>,
     ) -> Result<Answer, Refusal> {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
-        let (expiry, dialect) = (continuation.expiry, continuation.dialect());
+        let (expiry, dialect) = (continuation.expiry.map(|it| it.0), continuation.dialect());
         let mut feed = subscription.follow(after);
-        let mut draining = continuation.drain.subscribe();
+        let mut draining = self.drain.subscribe();
         if mode == Mode::Events {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
             // status.
@@ -305,15 +319,23 @@ impl Shapes {
             let expiry = expiry
                 .map(|at| if has_time_filter { at.min(Instant::now() + TIME_FILTER_STREAM) } else { at });
             let framer = Framer::new(subscription.plan(), Format::Events).speaking(dialect);
-            let body = Body::Pieces(events(
+            // Nothing would tell the client of another handle, and its offsets are good only with their own.
+            let bare = |handle: Handle| Handle { seal: None, ..handle };
+            if self.mark.is_some() && continuation.handle.map(bare) != Some(bare(handle)) {
+                return Err(Refusal::overtaken());
+            }
+            let mut mark = self.mark.unwrap_or_default();
+            mark.gzip = mark.gzip.or(continuation.may_gzip.then(Gzip::default));
+            let events = events(
                 (self.serve.clone(), handle, expired_handle),
-                (feed, self.relays.clone()),
+                (feed, self.memory.relays.clone()),
                 first,
-                (framer, continuation.may_gzip),
+                (framer, Writer { line: self.line.clone(), mark }),
                 self.heartbeat,
                 expiry,
                 draining,
-            ));
+            );
+            let body = Body::Pieces(events.map_ok(|()| Bytes::new()).into_stream().boxed());
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
             return Ok((Offset::Through(after), false, body));
         }

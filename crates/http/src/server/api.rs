@@ -11,27 +11,25 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode, Uri};
 use serde_json::json;
 use sv_ports::Ingest;
-use sv_serve::Serve;
 use tokio::time::sleep;
 
 use super::status;
 use crate::access::gate::Gate;
 use crate::access::parameters::Parameters;
 use crate::access::rules::{Access, basic_password, bearer_token};
-use crate::admission::Admission;
 use crate::channel::opening::{self, Opened, Opening};
 use crate::channel::post::Post;
 use crate::channel::websocket::Upgrade;
 use crate::config::Config;
 use crate::electric::endpoint::{self, ShapeRequest};
 use crate::electric::reply::Preferences;
-use crate::electric::shapes::Shapes;
 use crate::transport::body::Body;
 use crate::transport::browsers;
 use crate::transport::callers::Caller;
 use crate::transport::problem::Problem;
 use crate::transport::request_log::{self, Subject};
 use crate::transport::response::{self, Response};
+use crate::upstream::Upstream;
 
 const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, OPTIONS");
 /// The response headers that browser scripts may read. They are listed, because a browser ignores a wildcard
@@ -61,9 +59,9 @@ pub enum Health {
 
 /// What the HTTP layer needs from the process that it runs in.
 pub trait Node: Send + Sync + 'static {
-    /// `None` on a node without the serve role, which answers only for its health and metrics. A standby
+    /// `None` on a node that is neither a serve node nor an edge, and so answers only for its health and metrics. A standby
     /// gains the role when it takes over, and no node loses it.
-    fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)>;
+    fn serving(&self) -> Option<(Upstream, Arc<dyn Ingest>)>;
 
     fn health(&self) -> Health;
 
@@ -84,7 +82,7 @@ pub struct Api {
     /// Set ahead of a drain, so that load balancers look elsewhere while requests are still answered.
     pub leaving: AtomicBool,
     pub node: Arc<dyn Node>,
-    serving: OnceLock<(Shapes, Arc<dyn Ingest>)>,
+    serving: OnceLock<(Upstream, Arc<dyn Ingest>)>,
     six_connections_warning: Once,
 }
 
@@ -137,7 +135,7 @@ pub enum Routed {
 impl Api {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
         let (leaving, serving) = Default::default();
-        let gate = Arc::new(Gate { config, access });
+        let gate = Gate::new(config, access);
         Api { gate, leaving, node, serving, six_connections_warning: Once::new() }
     }
 
@@ -146,11 +144,11 @@ impl Api {
         while self.serving().is_err() {
             sleep(SERVING_INTERVAL).await;
         }
-        match self.serving.get().map(|(shapes, _)| &*shapes.admission) {
-            Some(Admission { serve, offset_ages, .. }) => {
-                offset_ages.track(serve, || self.gate.access.max_offset_age()).await
+        match self.serving.get() {
+            Some((Upstream::Workers(workers), _)) => {
+                workers.track_offset_ages(|| self.gate.access.max_offset_age()).await
             }
-            None => std::future::pending().await,
+            _ => std::future::pending().await,
         }
     }
 
@@ -175,7 +173,7 @@ impl Api {
 
     pub async fn answer(&self, request: Box<ShapeRequest>) -> Response {
         finish(match self.serving() {
-            Ok((shapes, _)) => Ok(request.answer(shapes).await),
+            Ok((upstream, _)) => request.answer(upstream).await,
             Err(problem) => Err(problem),
         })
     }
@@ -193,8 +191,8 @@ impl Api {
         if let Some(opening) = request.opening.take().filter(|_| request.method != Method::OPTIONS) {
             opening.check_origin(&self.gate.config.channel_origins)?;
             let Request { method, body, caller, preferences, .. } = request;
-            let admission = &self.serving()?.0.admission;
-            return Ok(match opening.open(admission, caller, &method, body, preferences.gzip)? {
+            let node = (&self.gate, &self.serving()?.0);
+            return Ok(match opening.open(node, caller, &method, body, preferences.gzip)? {
                 Opened::Post(post) => Routed::Post(post),
                 Opened::WebSocket(upgrade) => Routed::WebSocket(upgrade),
             });
@@ -219,14 +217,13 @@ impl Api {
         Ok(Routed::Answered(response))
     }
 
-    fn serving(&self) -> Result<&(Shapes, Arc<dyn Ingest>), Problem> {
+    fn serving(&self) -> Result<&(Upstream, Arc<dyn Ingest>), Problem> {
         if let Some(serving) = self.serving.get() {
             return Ok(serving);
         }
         let absent = Problem::Unavailable("this node is a standby, or does not have the serve role");
-        let (serve, ingest) = self.node.serving().ok_or(absent)?;
-        let shapes = || Shapes::new(Arc::new(Admission::new(self.gate.clone(), serve)));
-        Ok(self.serving.get_or_init(|| (shapes(), ingest)))
+        let serving = self.node.serving().ok_or(absent)?;
+        Ok(self.serving.get_or_init(|| serving))
     }
 
     /// Tells a client by which claims a pending write may belong to another organization.
@@ -241,8 +238,8 @@ impl Api {
         if !self.gate.config.allow_delete {
             return Ok(not_allowed("deleting shapes is off: start the engine with --allow-shape-deletion"));
         }
-        let (shapes, ingest) = self.serving()?;
-        endpoint::delete(&shapes.serve, &**ingest, parameters).await
+        let (upstream, ingest) = self.serving()?;
+        endpoint::delete(upstream, &**ingest, parameters).await
     }
 
     async fn ask(&self, request: Request) -> Result<Box<ShapeRequest>, Problem> {

@@ -206,10 +206,14 @@ impl Framer {
     }
 
     /// The same on an event stream of this feed.
-    pub async fn up_to_date_with(&mut self, feed: &Feed, position: Position) -> Result<(), Refusal> {
+    pub async fn up_to_date_with(
+        &mut self,
+        feed: &Feed,
+        position: Position,
+    ) -> Result<Option<Witness>, Refusal> {
         let witness = Box::pin(feed.witness(position)).await?;
         self.up_to_date(position, witness);
-        Ok(())
+        Ok(witness)
     }
 
     /// Writes the transaction ids that the first sync includes. A client uses them to confirm its own writes,

@@ -96,3 +96,20 @@ fn encode(format: u8, handle: Handle) -> String {
     }
     BASE64_URL_SAFE_NO_PAD.encode(bytes)
 }
+
+/// How a handle crosses a link.
+pub mod as_text {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Handle, parse, text};
+
+    pub fn serialize<S: Serializer>(handle: &Option<Handle>, output: S) -> Result<S::Ok, S::Error> {
+        handle.map(text).serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Handle>, D::Error> {
+        let read = |text| parse(text).ok_or_else(|| D::Error::custom("a handle is of an unknown format"));
+        Option::<&str>::deserialize(input)?.map(read).transpose()
+    }
+}

@@ -6,6 +6,7 @@
 //! `lift + position / 8`, until the true one is greater. Commit records are aligned to 8 bytes, so no two commits are
 //! shown alike. Growing more slowly lets the stream return to true positions, which the client's other shapes may have.
 
+use serde::{Deserialize, Serialize};
 use sv_model::Position;
 use sv_serve::Handle;
 
@@ -14,7 +15,7 @@ use crate::stream::handle;
 const ALIGNMENT: u64 = 8;
 
 /// The default shows every position as it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lift(u64);
 
 impl Lift {

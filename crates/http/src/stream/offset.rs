@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use sv_model::{Position, Witness};
 use sv_serve::Received;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Offset {
     /// `-1`: the client has nothing, and wants a first sync.
     Start,

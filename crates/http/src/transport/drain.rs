@@ -12,6 +12,10 @@ pub const DRAIN_GROUPS: usize = 32;
 pub struct Drain(watch::Sender<bool>);
 
 impl Drain {
+    pub fn begin(&self) {
+        self.0.send_replace(true);
+    }
+
     pub fn has_begun(&self) -> bool {
         *self.0.borrow()
     }
@@ -22,12 +26,6 @@ impl Drain {
 
     pub async fn begun(&self) {
         _ = self.subscribe().wait_for(|has_begun| *has_begun).await;
-    }
-}
-
-impl PartialEq for Drain {
-    fn eq(&self, other: &Drain) -> bool {
-        self.0.same_channel(&other.0)
     }
 }
 

@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use bytes::Bytes;
-use flate2::{Compress, Compression, Crc, FlushCompress};
+use crc32fast::Hasher;
+use flate2::{Compress, Compression, FlushCompress};
 use foldhash::HashMap;
 use memchr::memmem::Finder;
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 
 use crate::stream::framer::TRANSACTION_END;
 
@@ -40,7 +42,7 @@ struct Recent {
 /// The compressed form and the checksum of each [`KeptText`], by its address and length.
 static KEPT: LazyLock<RwLock<HashMap<(usize, usize), Compressed>>> = LazyLock::new(RwLock::default);
 
-type Compressed = Arc<OnceLock<(Box<[u8]>, Crc)>>;
+type Compressed = Arc<OnceLock<(Box<[u8]>, Hasher)>>;
 
 /// A piece that is compressed at most once while this exists. No other text can have its address meanwhile.
 pub struct KeptText(Bytes);
@@ -74,10 +76,11 @@ enum Level {
     Thorough = 6,
 }
 
-/// One response's encoder.
-#[derive(Default)]
+/// One response's encoder. Another node can go on from a copy.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Gzip {
-    checksum: Crc,
+    checksum: u32,
+    length: u32,
     started: bool,
 }
 
@@ -97,11 +100,11 @@ impl Gzip {
             return self.piece(text);
         };
         let (deflated, checksum) = kept.get_or_init(|| {
-            let mut checksum = Crc::new();
+            let mut checksum = Hasher::new();
             checksum.update(text);
             (deflate(text, Level::Fast).into(), checksum)
         });
-        self.checksum.combine(checksum);
+        self.sum(text, |sum| sum.combine(checksum));
         let header = if std::mem::replace(&mut self.started, true) { &[][..] } else { &HEADER };
         [header, deflated].concat()
     }
@@ -111,7 +114,7 @@ impl Gzip {
         if !std::mem::replace(&mut self.started, true) {
             out.extend_from_slice(&HEADER);
         }
-        self.checksum.update(text);
+        self.sum(text, |sum| sum.update(text));
         write_blocks(out, text);
     }
 
@@ -122,13 +125,18 @@ impl Gzip {
 
     pub fn count(&mut self, text: &[u8]) {
         assert!(self.started, "the first piece has the header");
-        self.checksum.update(text);
+        self.sum(text, |sum| sum.update(text));
+    }
+
+    fn sum(&mut self, text: &[u8], add: impl FnOnce(&mut Hasher)) {
+        let mut sum = Hasher::new_with_initial(self.checksum);
+        add(&mut sum);
+        (self.checksum, self.length) = (sum.finalize(), self.length.wrapping_add(text.len() as u32));
     }
 
     pub fn end(self) -> Vec<u8> {
         let header = if self.started { &[][..] } else { &HEADER };
-        [header, &LAST_BLOCK, &self.checksum.sum().to_le_bytes(), &self.checksum.amount().to_le_bytes()]
-            .concat()
+        [header, &LAST_BLOCK, &self.checksum.to_le_bytes(), &self.length.to_le_bytes()].concat()
     }
 }
 

@@ -11,15 +11,23 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::unconstrained;
 
 tokio::task_local! {
-    /// The connection to which this task writes a chunked body. Whenever that body is polled, all that it has given is written.
+    /// The connection to which this task writes a body or a channel. Whenever that is polled, all that it has given is written.
     pub static OUTLET: Outlet;
 }
 
 pub struct Outlet<T: ?Sized = dyn AsyncWrite + Send + Unpin>(Arc<Mutex<Line<T>>>);
 
+/// What is put around each write of a borrower.
+#[derive(PartialEq)]
+pub enum Framing {
+    None,
+    Chunk,
+}
+
 struct Line<T: ?Sized> {
     /// The rest of a write that the socket did not take. It goes before anything else.
     unsent: Vec<u8>,
+    framing: Framing,
     transport: T,
 }
 
@@ -31,10 +39,11 @@ impl<T: ?Sized> Clone for Outlet<T> {
 
 impl<T: AsyncWrite + Send + Unpin + 'static> Outlet<T> {
     pub fn new(transport: T) -> Outlet<T> {
-        Outlet(Arc::new(Mutex::new(Line { unsent: Vec::new(), transport })))
+        Outlet(Arc::new(Mutex::new(Line { unsent: Vec::new(), framing: Framing::None, transport })))
     }
 
-    pub fn lend(&self) -> Outlet {
+    pub fn lend(&self, framing: Framing) -> Outlet {
+        self.0.lock().framing = framing;
         Outlet(self.0.clone())
     }
 
@@ -54,6 +63,8 @@ impl Outlet {
     pub fn write_now(&self, bytes: &[u8]) -> bool {
         let line = &mut *self.0.lock();
         assert!(line.unsent.is_empty(), "a connection is flushed before it is lent again");
+        let chunk = (line.framing == Framing::Chunk).then(|| chunk(bytes));
+        let bytes = chunk.as_deref().unwrap_or(bytes);
         let write = async {
             let (mut transport, context) =
                 (Pin::new(&mut line.transport), &mut Context::from_waker(Waker::noop()));

@@ -11,7 +11,6 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_engine::{Part, TICK};
@@ -70,23 +69,19 @@ impl Workers {
         mut store: Arc<dyn Store>,
         mut ingest: Arc<dyn Ingest>,
     ) -> Arc<Workers> {
-        let (main, saved) = (Handle::current(), log.clone());
+        let main = Handle::current();
         if config.has_threads {
             store = Arc::new(Elsewhere(store, main.clone()));
             ingest = Arc::new(Elsewhere(ingest, main.clone()));
         }
-        let current_epoch = move || {
-            let saved = saved.clone();
-            async move { Ok(saved.current_epoch().await?) }.boxed()
-        };
-        let rows = Arc::new(config.row_cache(store.clone()));
-        let events = (*rows).clone().hearing(log.follow(None));
+        let rows = config.row_cache(store.clone());
+        let (events, rows) = (rows.clone().hearing(log.follow(None)), Arc::new(rows));
         let all = (0..config.workers).map(|_| OnceLock::new()).collect();
         let mut placement = Placement::new(config.worker_subscriptions, config.max_subscriptions);
         placement.measure(0, Load::default());
-        let common = Common::new(config, Box::new(current_epoch), store, ingest);
+        let common = Common::new(config, log, store, ingest);
         let (log, placement, tasks) =
-            (SharedLog::new(log, common.clone()), Mutex::new(placement), Mutex::default());
+            (SharedLog::new(common.clone()), Mutex::new(placement), Mutex::default());
         let workers = Arc::new(Workers { log: log.clone(), common, rows, main, all, placement, tasks });
         workers.run(workers.new_node(0), log.read_from_first());
         workers.tasks.lock().spawn(log.fill(events));
@@ -125,7 +120,7 @@ impl Workers {
 
     fn new_node(&self, number: usize) -> Arc<Node> {
         let front = Arc::new(Front::new(self.common.clone()));
-        Arc::new(Node::new(number, front, self.log.log.clone(), self.rows.clone()))
+        Arc::new(Node::new(number, front, self.rows.clone()))
     }
 
     fn run(&self, node: Arc<Node>, events: BoxStream<'static, Heard>) {

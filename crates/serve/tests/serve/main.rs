@@ -1,7 +1,6 @@
 mod aggregates;
 mod cached_groups;
 mod channels;
-mod edges;
 mod incarnations;
 mod narrowed;
 mod omissions;

@@ -85,7 +85,7 @@ async fn neither_a_read_that_hangs_nor_a_silent_log_is_overload() {
         pass_time(&world, 1).await;
         assert_eq!(serve.overload(), None);
     }
-    assert!(serve.lag().unwrap().of_most() > Some(Duration::from_secs(15)), "another node may do better");
+    assert!(serve.lag().of_most() > Some(Duration::from_secs(15)), "another node may do better");
     sleep(Duration::from_secs(20)).await;
     assert_eq!(serve.overload(), None);
 }

@@ -14,9 +14,10 @@ use anyhow::{Context, Result, bail, ensure};
 use sv_cluster::net::{self, AnnouncementChannel, Credentials, Dialer, PeerTls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, ClusterNode, Links, LocalIngester, Roster};
+use sv_http::{Edge, Relay, Upstream, Workers};
 use sv_jetstream::NodeList;
-use sv_ports::{Ingest, NodeId};
-use sv_serve::{Relay, Serve};
+use sv_ports::NodeId;
+use sv_serve::Serve;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
@@ -24,7 +25,7 @@ pub use arguments::{ClusterArguments, NatsArguments, Role};
 
 use crate::arguments::{ServeArguments, check_secret_length};
 use crate::health::{ClusterView, HealthCheck};
-use crate::roles::{Roles, log_config, serve_config, start_ingest, start_store};
+use crate::roles::{Roles, http_config, log_config, serve_config, start_ingest, start_store};
 use crate::status;
 
 /// How long the other roles wait for ingest to check that the log on NATS belongs to this node's database.
@@ -128,12 +129,12 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     let mut relay = None;
     if flags.has(Role::Serve) {
         let serve = Serve::start(serve_config(arguments)?, log.clone(), cluster.clone(), cluster.clone());
-        relay = listener.is_some().then(|| Relay::start(serve.clone(), rand::random()));
-        roles.serve = Some((serve, cluster.clone() as Arc<dyn Ingest>));
+        let workers = Workers::start(serve, &http_config(arguments)?);
+        relay = listener.is_some().then(|| Relay::start(workers.clone(), rand::random()));
+        roles.serving = Some((Upstream::Workers(workers), cluster.clone()));
     } else if flags.has(Role::Edge) {
-        let edge =
-            Serve::start_edge(serve_config(arguments)?, cluster.clone(), cluster.clone(), cluster.clone());
-        roles.serve = Some((edge, cluster.clone() as Arc<dyn Ingest>));
+        let edge = Edge::start(cluster.clone(), cluster.clone(), !flags.no_spares);
+        roles.serving = Some((Upstream::Edge(edge), cluster.clone()));
     }
 
     let ingester = roles.ingester.clone();

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use sv_http::Supply;
 use sv_model::Position;
 use sv_ports::{HeadAges, LeaderProgress};
-use sv_serve::{PROMISED_DELAY, Supply};
+use sv_serve::PROMISED_DELAY;
 use tokio::time::Instant;
 
 const LIMIT: Duration = Duration::from_secs(5);

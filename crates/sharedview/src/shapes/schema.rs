@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
+use sv_http::Upstream;
 use sv_model::collation::{CollationId, CollationReport};
 use sv_model::{Catalog, Clock, SourceHistory, Table, TableId, TableName};
 use sv_ports::{Ingest, IngestError};
@@ -11,7 +12,7 @@ use sv_postgres::{Config, Describer};
 use sv_query::{
     CollationChoice, Collations, KnownCollations, Params, Partitions, Plan, Query, QueryError, Shape,
 };
-use sv_serve::{Serve, TextOrderPolicy};
+use sv_serve::TextOrderPolicy;
 
 /// `pg_partition_tree` would wait for the tables' locks.
 const PARTITIONS: &str = "
@@ -56,9 +57,9 @@ impl Database for Describer {
 }
 
 /// [`sv_http::Node::serving`].
-pub type Serving = (Serve, Arc<dyn Ingest>);
+pub type Serving = (Upstream, Arc<dyn Ingest>);
 
-impl Database for (Serve, Arc<dyn Ingest + '_>) {
+impl Database for (Upstream, Arc<dyn Ingest + '_>) {
     async fn table(&mut self, name: &TableName) -> Result<Table, IngestError> {
         match self.0.catalog().table_named(name) {
             Some(table) => Ok((**table).clone()),

@@ -27,6 +27,8 @@ const ORIGINS: usize = 2;
 #[derive(Default)]
 pub struct Audience {
     pub balancer: Vec<Place>,
+    /// The serve nodes. A request that is answered without encoding goes to one of them, even if there are edges.
+    pub serve_nodes: Vec<Place>,
     /// Once this is set, clients no longer pause or return to old offsets.
     pub attentive: bool,
     /// How many times something has happened that may end an epoch.
@@ -149,7 +151,7 @@ impl Client {
 
     /// Asks some node for so many responses.
     pub fn ask(&mut self, count: usize) -> (Place, Responses<Rejection>) {
-        let place = *self.audience.lock().balancer.choose(&mut self.random).expect("some node serves");
+        let place = *self.audience.lock().serve_nodes.choose(&mut self.random).expect("some node serves");
         let process = self.world.process(place).expect("it has been booted");
         let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
         let refetched = self.refetched;

@@ -9,12 +9,12 @@ use rand::prelude::*;
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, ClusterNode, Roster};
 use sv_fixtures::MemoryDisk;
-use sv_http::LocalChannels;
+use sv_http::{Edge, LocalChannels, Relay, Upstream, Workers};
 use sv_ingest::Ingester;
 use sv_log::BatchLog;
 use sv_ports::{NodeId, StoreCopy};
 use sv_query::Shape;
-use sv_serve::{Relay, Serve};
+use sv_serve::Serve;
 use sv_store::StoreNode;
 
 use crate::network::Port;
@@ -47,6 +47,7 @@ pub struct Roles {
     pub node: Arc<ClusterNode>,
     pub store: Option<Arc<StoreNode>>,
     pub serve: Option<Serve>,
+    pub upstream: Option<Upstream>,
     pub channels: Option<LocalChannels>,
     pub door: Option<Door>,
 }
@@ -98,22 +99,20 @@ impl Machine {
         }
         let config =
             self.serve_config.unwrap_or_else(|| serve_config(random, retention, port.world.draw_tuning()));
-        let ingest = cluster.clone();
-        let serve = match is_edge {
-            true => Some(Serve::start_edge(config, cluster.clone(), cluster.clone(), cluster)),
-            false => self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster)),
-        };
-        let relay =
-            serve.clone().filter(|_| self.serves).map(|serve| Relay::start(serve, random.random()) as _);
+        let serve = self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster.clone()));
+        let workers = serve.clone().map(|serve| Workers::start(serve, &session::config()));
+        let relay = workers.clone().map(|workers| Relay::start(workers, random.random()) as _);
+        let edge = is_edge.then(|| Upstream::Edge(Edge::start(cluster.clone(), cluster.clone(), true)));
+        let upstream = workers.map(Upstream::Workers).or(edge);
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);
         let node = Arc::new(
             ClusterNode::new(self.id, self.number.to_string(), ingester, copy, roster.clone())
                 .with_relay(relay)
                 .with_copies(copies),
         );
-        let channels = serve.clone().map(session::channels);
-        let door = serve.clone().and_then(|serve| Door::new(&port.world, serve, ingest));
-        let roles = Arc::new(Roles { id: self.id, node, store, serve, channels, door });
+        let channels = upstream.clone().map(session::channels);
+        let door = upstream.clone().and_then(|upstream| Door::new(&port.world, upstream, cluster));
+        let roles = Arc::new(Roles { id: self.id, node, store, serve, upstream, channels, door });
         process.roles.get_or_init(|| Arc::downgrade(&roles));
         tokio::spawn(roles.node.clone().take_member_list(port.clone(), Secret::new("")));
         let mut announcements = port.announcements();

@@ -119,6 +119,7 @@ impl Run {
         let (retention, serve_config) = (self.retention, None);
         self.machines.push(Machine { number, id, ingests, disk, serves, retention, serve_config });
         self.audience.lock().balancer.extend(serves.then_some(Place::Node(number)));
+        self.audience.lock().serve_nodes.extend(serves.then_some(Place::Node(number)));
         self.boot(number);
     }
 
@@ -413,12 +414,12 @@ impl Run {
         let places = &self.audience.lock().places;
         let behind = |running: &Running| {
             let (roles, _clock) = (running.process.roles()?, running.enter());
-            let serve = roles.serve.as_ref()?;
-            Some(serve.status())
-                .filter(|it| serve.health_of_node().is_err() || !is_current(it.epoch.zip(Some(it.frontier))))
+            let upstream = roles.upstream.as_ref()?;
+            let place = upstream.epoch().zip(Some(upstream.frontier()));
+            (upstream.health().is_err() || !is_current(place)).then_some(place)
         };
         if let Some(status) = self.running.values().find_map(behind) {
-            Some(format!("a serve node is behind: {status:?}"))
+            Some(format!("a serve node or an edge is behind: {status:?}"))
         } else if let Some(copy) = copies.iter().find(|copy| !is_current(copy.frontier)) {
             Some(format!("a store node is behind, at {:?}", copy.frontier))
         } else if let Some(shard) = self.shard_with_fewer_copies(2) {

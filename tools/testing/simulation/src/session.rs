@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, future};
 use serde_json::{Value, json};
-use sv_http::{Access, Config, LocalChannel, LocalChannels, handle_text, parse_handle};
+use sv_http::{Access, Config, LocalChannel, LocalChannels, Upstream, handle_text, parse_handle};
 use sv_model::{Position, Witness};
 use sv_query::Shape;
-use sv_serve::{Handle, Operation, Refusal, Rejection, Serve, ShapeId};
+use sv_serve::{Handle, Operation, Refusal, Rejection, ShapeId};
 
 use crate::client::Change;
 use crate::cpu;
@@ -20,8 +20,8 @@ use crate::query::Seen;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
-pub fn channels(serve: Serve) -> LocalChannels {
-    LocalChannels::new(serve, config(), Access::new(None))
+pub fn channels(upstream: Upstream) -> LocalChannels {
+    LocalChannels::new(upstream, config(), Access::new(None))
 }
 
 pub fn config() -> Config {
@@ -33,11 +33,11 @@ pub fn config() -> Config {
         page_timeout: PATIENCE,
         max_connections: 1000,
         anonymous_bytes: 1 << 20,
+        first_sync_bytes: 64 << 20,
+        page_bytes: 1 << 20,
         // A channel needs none of the rest.
         channel_origins: Vec::new(),
         ticket_lifetime: None,
-        first_sync_bytes: 0,
-        page_bytes: 0,
         cache_max_age: Duration::ZERO,
         compress: false,
         allow_delete: false,

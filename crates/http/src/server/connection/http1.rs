@@ -31,7 +31,7 @@ use crate::electric::endpoint::ShapeRequest;
 use crate::server::api::{Api, Request, Routed};
 use crate::transport::body::{Body, Pieces};
 use crate::transport::callers::Caller;
-use crate::transport::outlet::{OUTLET, Outlet, chunk};
+use crate::transport::outlet::{Framing, OUTLET, Outlet, chunk};
 use crate::transport::response::Response;
 
 const LINGER: Duration = Duration::from_secs(5);
@@ -42,7 +42,7 @@ pub async fn serve<T: Transport>(api: &Arc<Api>, mut transport: T) -> io::Result
         let response = match request {
             Live::Shape(request) => raw.unless_closed(Box::pin(api.answer(request))).await?,
             Live::Events(response) => *response,
-            Live::WebSocket(upgrade) => return Box::pin(upgrade.serve(raw.outlet.into_transport())).await,
+            Live::WebSocket(upgrade) => return Box::pin(upgrade.serve(raw.outlet)).await,
         };
         raw.last |= drain.has_begun();
         raw.send(response).await?;
@@ -224,7 +224,7 @@ impl<T: Transport> RawConnection<T> {
         };
         head.extend_from_slice(b"transfer-encoding: chunked\r\n\r\n");
         self.write(head).await?;
-        let outlet = self.outlet.lend();
+        let outlet = self.outlet.lend(Framing::Chunk);
         let mut next =
             poll_fn(|context| OUTLET.sync_scope(outlet.clone(), || pieces.poll_next_unpin(context)));
         while let Some(piece) = self.unless_closed(&mut next).await? {

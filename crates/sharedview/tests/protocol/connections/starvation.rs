@@ -37,7 +37,7 @@ fn config() -> Config {
 struct Idle;
 
 impl Node for Idle {
-    fn serving(&self) -> Option<(sv_serve::Serve, Arc<dyn sv_ports::Ingest>)> {
+    fn serving(&self) -> Option<(sv_http::Upstream, Arc<dyn sv_ports::Ingest>)> {
         None
     }
 

@@ -14,10 +14,9 @@ use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use sv_http::{
     Access, Config, Health, Keys, LoadedShapes, LocalChannel, LocalChannels, LocalServer, Node,
-    ShapesInForce, Tokens,
+    ShapesInForce, Tokens, Upstream,
 };
 use sv_ports::Ingest;
-use sv_serve::Serve;
 use tokio::sync::mpsc;
 
 use crate::client::PATIENCE;
@@ -32,10 +31,10 @@ pub struct Door {
     channels: LocalChannels,
 }
 
-struct Serving(Serve, Arc<dyn Ingest>);
+struct Serving(Upstream, Arc<dyn Ingest>);
 
 impl Node for Serving {
-    fn serving(&self) -> Option<(Serve, Arc<dyn Ingest>)> {
+    fn serving(&self) -> Option<(Upstream, Arc<dyn Ingest>)> {
         Some((self.0.clone(), self.1.clone()))
     }
 
@@ -54,12 +53,12 @@ impl Node for Serving {
 
 impl Door {
     /// Returns `None` in a world that has no named shapes.
-    pub fn new(world: &World, serve: Serve, ingest: Arc<dyn Ingest>) -> Option<Door> {
+    pub fn new(world: &World, upstream: Upstream, ingest: Arc<dyn Ingest>) -> Option<Door> {
         let (file, channel_heartbeat) = world.named_shapes.get()?.clone();
         let file =
             LoadedShapes::first(file).unwrap_or_else(|error| panic!("the shapes are refused: {error}"));
         let shapes = Arc::new(ShapesInForce::new(file.into(), None, 1 << 30));
-        shapes.follow(&serve);
+        shapes.follow(&upstream);
         shapes.confirm();
         let access = || {
             let keys = Keys::secret(SECRET).expect("it is long enough");
@@ -70,13 +69,11 @@ impl Door {
             // The node spreads these times by a counter that all seeds share, so clients give up first.
             heartbeat: Duration::from_secs(3600),
             channel_heartbeat,
-            first_sync_bytes: 64 << 20,
-            page_bytes: 1 << 20,
             ..session::config()
         };
         Some(Door {
-            server: LocalServer::new(config.clone(), access(), Arc::new(Serving(serve.clone(), ingest))),
-            channels: LocalChannels::new(serve, config, access()),
+            server: LocalServer::new(config.clone(), access(), Arc::new(Serving(upstream.clone(), ingest))),
+            channels: LocalChannels::new(upstream, config, access()),
         })
     }
 }

@@ -1,0 +1,318 @@
+//! The shapes of one channel, as the side with the socket knows them, and its call to a worker.
+//!
+//! A client's frame changes the record at once, and a worker's notes change it as their write goes to the client. So the
+//! record and the last mark are always what the client would send in `open`, and an edge can have any worker go on from
+//! them.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use sv_model::{Position, ShapeName};
+use sv_serve::{Handle, KeptShape, Refusal, ShapeId, WITHDRAWN};
+use tokio::time::Instant;
+
+use super::encoding::encode;
+use super::frames::NodeFrame;
+use crate::access::gate::Gate;
+use crate::access::rules::Permit;
+use crate::access::warrant::Warrant;
+use crate::link::call::Call;
+use crate::link::conversation::{Heard, Link};
+use crate::link::messages::{Key, Mark, Note, Standing};
+use crate::link::orders::{ChannelStart, Encoding, Entry, Order, Start};
+use crate::stream::handle;
+use crate::stream::offset::Offset;
+use crate::transport::gzip::Gzip;
+use crate::transport::outlet::Outlet;
+use crate::transport::problem::Problem;
+use crate::upstream::Upstream;
+
+pub struct Record {
+    gate: Arc<Gate>,
+    upstream: Upstream,
+    encoding: Encoding,
+    pub heartbeat: Duration,
+    shapes: Vec<Recorded>,
+    next_key: Key,
+    /// The client's last checkpoint on an earlier connection, and a handle of the history that its latest is in.
+    cursor: Position,
+    cursor_handle: Option<Handle>,
+    worker: Worker,
+}
+
+enum Worker {
+    Called(Call),
+    /// The mark so far, and the shapes that the first call is to begin with.
+    Due(Mark, Vec<Entry>),
+}
+
+struct Recorded {
+    id: ShapeId,
+    key: Key,
+    /// It is `None` for a shape that the secret opened.
+    permit: Option<Permit>,
+    /// The URL of a named shape, which is authorised anew with each token.
+    named_url: Option<Box<str>>,
+    /// Only an edge keeps it.
+    resumption: Option<Box<Resumption>>,
+}
+
+/// What it takes to ask another node for a shape.
+struct Resumption {
+    warrant: Warrant<KeptShape>,
+    name: Option<Arc<ShapeName>>,
+    start: Start,
+    /// Only then is it given to a standby, since nobody pays for what that reads.
+    has_joined: bool,
+    /// The frame with which it is about to end.
+    ending: Option<Bytes>,
+}
+
+impl Resumption {
+    fn warrant(&self) -> Warrant {
+        self.warrant.clone().map(|kept| kept.shape())
+    }
+}
+
+impl Record {
+    pub fn new(
+        (gate, upstream): (Arc<Gate>, Upstream),
+        heartbeat: Duration,
+        (encoding, is_gzipped): (Encoding, bool),
+    ) -> Record {
+        let mark = Mark { gzip: is_gzipped.then(Gzip::default), ..Mark::default() };
+        let (shapes, next_key, cursor, cursor_handle) = Default::default();
+        let worker = Worker::Due(mark, Vec::new());
+        Record { gate, upstream, encoding, heartbeat, shapes, next_key, cursor, cursor_handle, worker }
+    }
+
+    pub fn len(&self) -> usize {
+        self.shapes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.shapes.is_empty()
+    }
+
+    pub fn has(&self, id: ShapeId) -> bool {
+        self.shapes.iter().any(|it| it.id == id)
+    }
+
+    pub fn named_shapes(&self) -> Vec<ShapeId> {
+        self.shapes.iter().filter(|it| it.named_url.is_some()).map(|it| it.id).collect()
+    }
+
+    pub fn set_cursor(&mut self, position: Option<&str>, handle: Option<&str>) {
+        let cursor =
+            position.and_then(|it| it.parse().ok()).map(Position).zip(handle.and_then(handle::parse));
+        (self.cursor, self.cursor_handle) =
+            (cursor.map(|it| it.0).unwrap_or_default(), cursor.map(|it| it.1));
+    }
+
+    fn call(&self) -> Option<&Call> {
+        if let Worker::Called(call) = &self.worker { Some(call) } else { None }
+    }
+
+    pub fn has_worker(&self) -> bool {
+        self.call().is_some()
+    }
+
+    fn send(&self, order: Order) {
+        if let Some(call) = self.call() {
+            call.send(order);
+        }
+    }
+
+    /// Brings the standby up to date with one shape.
+    fn mirror(&self, key: Key) {
+        let Some(standby) = self.call().and_then(Call::standby) else { return };
+        let resumption = self.shapes.iter().find(|it| it.key == key).and_then(|it| it.resumption.as_ref());
+        match resumption {
+            Some(it) if it.has_joined => standby.send(Order::Keep(key, Box::new(it.warrant()))),
+            Some(_) => {}
+            None => standby.send(Order::Forget(key)),
+        }
+    }
+
+    fn keep(&self, warrant: &Warrant) -> Warrant<KeptShape> {
+        let Warrant { shape, holder, bearer } = warrant;
+        Warrant { shape: self.gate.dictionaries.keep_by_text(shape), holder: *holder, bearer: *bearer }
+    }
+
+    pub fn add(
+        &mut self,
+        id: ShapeId,
+        url: Option<&str>,
+        (warrant, permit): (Warrant, Option<Permit>),
+        start: Start,
+    ) {
+        let key = self.next_key;
+        self.next_key = key.wrapping_add(1);
+        let resumption = self.upstream.edge().map(|_| {
+            let (name, start) = (warrant.shape.name.clone(), start.clone());
+            Box::new(Resumption {
+                warrant: self.keep(&warrant),
+                name,
+                start,
+                has_joined: false,
+                ending: None,
+            })
+        });
+        let named_url = url.filter(|_| permit.is_some()).map(Box::from);
+        // Most channels have a few shapes, and stay idle for hours.
+        self.shapes.reserve_exact(1);
+        self.shapes.push(Recorded { id, key, permit, named_url, resumption });
+        let entry = Entry { id, key, warrant: Some(warrant), start };
+        match &mut self.worker {
+            Worker::Called(call) => call.send(Order::Add(Box::new(entry))),
+            Worker::Due(_, entries) => entries.push(entry),
+        }
+    }
+
+    pub fn remove(&mut self, id: ShapeId) {
+        if let Some(key) = self.shapes.iter().find(|it| it.id == id).map(|it| it.key) {
+            self.send(Order::Remove(id));
+            self.forget(key);
+        }
+    }
+
+    fn forget(&mut self, key: Key) {
+        self.shapes.retain(|it| it.key != key);
+        self.mirror(key);
+    }
+
+    /// Begins a shape's renewal, and returns the URL that it is to be authorised by. The old permit goes first, so that a
+    /// user who is at the limit on requests can still renew. A shape whose token has expired may have had a lapse of
+    /// access, and is not renewed.
+    pub fn give_up_permit(&mut self, id: ShapeId) -> Option<Option<Box<str>>> {
+        let shape = self.shapes.iter_mut().find(|it| it.id == id)?;
+        shape.permit.take_if(|permit| permit.expiry > Instant::now()).map(|_| shape.named_url.clone())
+    }
+
+    pub fn renew(&mut self, id: ShapeId, (warrant, permit): (Warrant, Option<Permit>)) {
+        let kept = self.upstream.edge().map(|_| self.keep(&warrant));
+        let Some(shape) = self.shapes.iter_mut().find(|it| it.id == id) else { return };
+        shape.permit = permit;
+        if let Some((resumption, kept)) = shape.resumption.as_mut().zip(kept) {
+            (resumption.warrant, resumption.name) = (kept, warrant.shape.name.clone());
+        }
+        let key = shape.key;
+        self.send(Order::Renew(id, Box::new(warrant)));
+        self.mirror(key);
+    }
+
+    /// The worker sends the frame, since none of that shape may follow it.
+    pub fn end(&mut self, id: ShapeId, problem: Problem) {
+        let frame = Bytes::from(NodeFrame::ended_text(id, problem));
+        let resumptions = self.shapes.iter_mut().filter(|it| it.id == id).flat_map(|it| &mut it.resumption);
+        resumptions.for_each(|it| it.ending = Some(frame.clone()));
+        self.send(Order::End(id, frame));
+    }
+
+    /// Returns whether there were any. The worker must then be left, since it may have sent more of them.
+    pub fn end_withdrawn_shapes(&mut self) -> bool {
+        let (Worker::Called(call), mut has_any) = (&self.worker, false) else { return false };
+        for Recorded { id, resumption, .. } in &mut self.shapes {
+            if let Some(it) = resumption.as_mut().filter(|it| call.has_withdrawn(&it.name)) {
+                it.ending.get_or_insert_with(|| NodeFrame::ended_text(*id, WITHDRAWN.into()).into());
+                has_any = true;
+            }
+        }
+        has_any
+    }
+
+    pub fn take_notes(&mut self, notes: Vec<Note>) {
+        for Note { key, handle } in notes {
+            if handle.is_none() {
+                self.forget(key);
+                continue;
+            }
+            self.cursor_handle = handle;
+            let shape = self.shapes.iter_mut().find(|it| it.key == key);
+            if let Some(Resumption { start, has_joined, .. }) =
+                shape.and_then(|it| it.resumption.as_deref_mut())
+            {
+                (start.handle, start.is_member, start.refetches_window) = (handle, true, false);
+                if !std::mem::replace(has_joined, true) {
+                    self.mirror(key);
+                }
+            }
+        }
+    }
+
+    pub fn mark(&self) -> Mark {
+        match &self.worker {
+            Worker::Called(call) => call.mark(),
+            Worker::Due(mark, _) => *mark,
+        }
+    }
+
+    /// [`Call::next`].
+    pub async fn next(&self, outlet: Option<&Outlet>) -> Heard {
+        match self.call() {
+            Some(call) => call.next(outlet).await,
+            None => pending().await,
+        }
+    }
+
+    pub async fn call_worker(&mut self) -> Result<(), Refusal> {
+        let Worker::Due(mark, entries) = &mut self.worker else { return Ok(()) };
+        let (mark, entries) = (*mark, std::mem::take(entries));
+        let first = entries.iter().find_map(|it| it.warrant.as_ref());
+        let call = Call::place(&self.upstream, first.map_or(0, Warrant::placement)).await?;
+        call.set_mark(mark);
+        self.worker = Worker::Called(call);
+        self.open(entries);
+        Ok(())
+    }
+
+    fn open(&self, entries: Vec<Entry>) {
+        let (mark, consent) = (self.mark(), self.gate.consent());
+        let Record { encoding, heartbeat, cursor, cursor_handle, .. } = *self;
+        let cursor = if mark.position == Position::default() { cursor } else { mark.position };
+        let start = ChannelStart { entries, encoding, mark, cursor, cursor_handle, heartbeat, consent };
+        self.send(Order::Open(Box::new(start)));
+        self.call().into_iter().for_each(Call::stay);
+    }
+
+    pub fn stand_by_on(&mut self, link: Option<Arc<Link>>) {
+        let Worker::Called(call) = &mut self.worker else { return };
+        call.stand_by_on(link);
+        self.shapes.iter().for_each(|shape| self.mirror(shape.key));
+    }
+
+    /// Has another worker go on from the mark, which must be resumable. Returns what the client must be sent first: the
+    /// frames of any shapes that were about to end.
+    pub async fn hand_over(&mut self) -> Result<Bytes, Refusal> {
+        let Worker::Called(call) = &mut self.worker else { return Ok(Bytes::new()) };
+        let has_standby = call.hand_over().await?;
+        let ending = |it: &Recorded| Some(NodeFrame::Text(it.resumption.as_ref()?.ending.as_ref()?.to_vec()));
+        let frames = Vec::from_iter(self.shapes.iter().filter_map(ending));
+        self.shapes.retain(|it| ending(it).is_none());
+        let (bytes, mark) = (self.encode(&frames).unwrap_or_default(), self.mark());
+        let entry = |Recorded { id, key, resumption, .. }: &Recorded| {
+            let resumption = resumption.as_ref()?;
+            let mut start = resumption.start.clone();
+            if start.is_member && mark.position != Position::default() {
+                (start.offset, start.witness) = (Offset::Through(mark.position), mark.witness);
+            }
+            let warrant = (!has_standby || !resumption.has_joined).then(|| resumption.warrant());
+            Some(Entry { id: *id, key: *key, warrant, start })
+        };
+        self.open(self.shapes.iter().filter_map(entry).collect());
+        Ok(bytes)
+    }
+
+    /// Encodes frames that are not the worker's, unless the client is in the middle of one that is.
+    pub fn encode(&mut self, frames: &[NodeFrame]) -> Option<Bytes> {
+        let mut mark = Some(self.mark()).filter(|it| it.standing != Standing::Torn && !frames.is_empty())?;
+        let bytes = encode(frames, self.encoding, &mut mark.gzip);
+        match &mut self.worker {
+            Worker::Called(call) => call.set_mark(mark),
+            Worker::Due(former, _) => *former = mark,
+        }
+        Some(bytes)
+    }
+}

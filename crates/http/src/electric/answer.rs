@@ -1,0 +1,113 @@
+//! A worker's part in a request of Electric's protocol: it makes the response, and writes it to the link.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use hyper::StatusCode;
+use hyper::header::{HeaderValue, RETRY_AFTER};
+use tokio::time::Instant;
+
+use super::request::Mode;
+use super::shapes::{Shapes, ShapesMemory};
+use crate::access::warrant::Grant;
+use crate::admission::Admission;
+use crate::link::line::Line;
+use crate::link::messages::{Head, Mark, Signal, Standing, Write};
+use crate::link::orders::{Order, Question};
+use crate::link::peer::Orders;
+use crate::stream::framer::PIECE_BYTES;
+use crate::stream::offset::Offset;
+use crate::transport::body::Body;
+use crate::transport::drain::Drain;
+use crate::transport::request_log::{self, Subject};
+use crate::transport::response::Response;
+
+/// A longer body or piece is written in parts, so that the side with the socket never holds much of it.
+const WRITE_BYTES: usize = 2 * PIECE_BYTES;
+
+/// Returns how the response has ended.
+pub async fn answer(
+    (admission, memory): (Arc<Admission>, Arc<ShapesMemory>),
+    question: Box<Question>,
+    line: &Line,
+    mut orders: Orders,
+) -> Signal {
+    let drain = Drain::default();
+    let write = async {
+        let shapes = Shapes::new((admission, memory), &question, line.clone(), drain.clone());
+        let (response, _grant) = Box::pin(respond(shapes, question)).await;
+        send(response, line).await
+    };
+    let obey = async {
+        if let Some(Order::Drain) = orders.next().await {
+            drain.begin();
+        }
+        pending().await
+    };
+    tokio::select! {
+        biased;
+        never = obey => never,
+        last = write => last,
+    }
+}
+
+async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Option<Grant>) {
+    let Question { warrant, continuation, preferences, settings, mark } = &mut *question;
+    let (began, node) = (Instant::now(), &shapes.admission.node);
+    let mut grant = match warrant.grant(&node.quotas) {
+        Ok(grant) => grant,
+        Err(problem) => return (problem.into_response(), None),
+    };
+    // The offset is then a worker's own.
+    grant.iter_mut().filter(|_| mark.is_some()).for_each(|grant| grant.max_offset_age = None);
+    continuation.holder = warrant.holder.map(|holder| holder.recalling(&node.terms, continuation.handle));
+    let (shape, continuation) = (&warrant.shape, &*continuation);
+    let mut response =
+        match shapes.serve.replanning(|| shapes.answer(shape, continuation, grant.as_ref())).await {
+            Ok(reply) => reply.into_response(shape, continuation, preferences, settings.cache_max_age),
+            Err(problem) => {
+                request_log::refused(Subject::Shape(shape), &problem);
+                problem.into_response()
+            }
+        };
+    // A deploy may end a refusal that comes before any row is read, and asking again costs little.
+    if response.status() == StatusCode::BAD_REQUEST
+        && continuation.offset == Offset::Start
+        && Box::pin(shapes.serve.subscribe(shape)).await.is_err()
+    {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    if continuation.mode == Mode::CatchUp {
+        request_log::answered(shape, began.elapsed());
+    }
+    (response, grant)
+}
+
+async fn send(response: Response, line: &Line) -> Signal {
+    let (parts, body) = response.into_parts();
+    let is_whole = matches!(&body, Body::Whole(bytes) if bytes.len() <= WRITE_BYTES);
+    line.signal(Signal::Head(Box::new(Head {
+        status: parts.status.as_u16(),
+        headers: parts.headers,
+        is_whole,
+    })));
+    let write =
+        |bytes: Bytes| Write { bytes, mark: Mark::default().with(Standing::Torn, None), notes: Vec::new() };
+    let mut pieces = match body {
+        Body::Whole(bytes) if is_whole => {
+            line.write_now(write(bytes));
+            return Signal::End;
+        }
+        Body::Whole(bytes) => stream::iter([Ok(bytes)]).boxed(),
+        Body::Pieces(pieces) => pieces,
+    };
+    while let Some(piece) = pieces.next().await {
+        let Ok(mut piece) = piece else { return Signal::Abort };
+        while !piece.is_empty() {
+            line.write(write(piece.split_to(piece.len().min(WRITE_BYTES)))).await;
+        }
+    }
+    Signal::End
+}

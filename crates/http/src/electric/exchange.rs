@@ -1,0 +1,155 @@
+//! The socket's side of a request of Electric's protocol, from when it is sent to a worker.
+//!
+//! On an edge, a request that has had no answer is simply asked again of another node. An event stream goes on there from
+//! its last `up-to-date`, unless it has been sent anything since.
+
+use async_stream::try_stream;
+use futures::StreamExt;
+use hyper::StatusCode;
+use sv_model::Position;
+use sv_serve::{Refusal, WITHDRAWN};
+
+use super::request::Mode;
+use crate::link::call::Call;
+use crate::link::conversation::Heard;
+use crate::link::messages::{Head, Write};
+use crate::link::orders::{Order, Question};
+use crate::stream::handle;
+use crate::stream::offset::Offset;
+use crate::transport::body::{Body, Pieces};
+use crate::transport::drain::Drain;
+use crate::transport::outlet::{OUTLET, Outlet};
+use crate::transport::response::{HANDLE, Response};
+use crate::upstream::Upstream;
+
+const BROKEN_OFF: Refusal = Refusal::Unavailable("the response has been broken off");
+
+pub struct Exchange {
+    call: Call,
+    /// It is kept only where another node may be asked.
+    question: Option<Box<Question>>,
+    drain: Drain,
+    has_drained: bool,
+    is_events: bool,
+    /// Whether the client has been sent the response's head.
+    has_begun: bool,
+}
+
+impl Exchange {
+    pub async fn ask(
+        upstream: &Upstream,
+        question: Box<Question>,
+        drain: Drain,
+    ) -> Result<Response, Refusal> {
+        upstream.edge().map_or(Ok(()), |edge| edge.health())?;
+        let call = Call::place(upstream, question.warrant.placement()).await?;
+        let (mode, kept) = (question.continuation.mode, upstream.edge().map(|_| question.clone()));
+        // Nobody would pay for what a standby read, so it must wait until the worker has read the same.
+        if mode == Mode::LongPoll && question.warrant.bearer.is_none_or(|it| !it.is_metered) {
+            call.stay();
+        }
+        call.send(Order::Answer(question));
+        let is_events = mode == Mode::Events;
+        let mut exchange =
+            Exchange { call, question: kept, drain, has_drained: false, is_events, has_begun: false };
+        let mut whole = None;
+        loop {
+            let (head, body) = match (exchange.next(None).await?, whole.take()) {
+                (Heard::Head(head), _) if head.is_whole => {
+                    whole = Some(head);
+                    continue;
+                }
+                (Heard::Head(head), _) => {
+                    let pieces = exchange.stream(&head);
+                    (head, Body::Pieces(pieces))
+                }
+                (Heard::Write(write), Some(head)) => (head, Body::Whole(write.bytes)),
+                _ => return Err(BROKEN_OFF),
+            };
+            let mut response = Response::new(body);
+            *response.status_mut() = StatusCode::from_u16(head.status).map_err(|_| BROKEN_OFF)?;
+            *response.headers_mut() = head.headers;
+            return Ok(response);
+        }
+    }
+
+    /// The link may write between the pieces, so they must reach the connection unchanged.
+    fn stream(mut self, head: &Head) -> Pieces {
+        self.has_begun = true;
+        if let Some(question) = self.question.as_mut().filter(|_| self.is_events) {
+            question.continuation.handle =
+                head.headers.get(HANDLE).and_then(|it| handle::parse(it.to_str().ok()?));
+            self.call.stay();
+        }
+        let pieces = try_stream! {
+            let outlet = OUTLET.try_with(Outlet::clone).ok();
+            loop {
+                match self.next(outlet.as_ref()).await {
+                    Ok(Heard::Write(Write { bytes, notes, .. })) => {
+                        if let Some((question, note)) = self.question.as_mut().zip(notes.last()) {
+                            question.continuation.handle = note.handle;
+                        }
+                        yield bytes;
+                    }
+                    Ok(Heard::Head(head)) if head.status == StatusCode::OK => self.call.stay(),
+                    Ok(Heard::End) => break,
+                    // The client asks again, and the status of that request tells it what is wrong.
+                    Ok(Heard::Head(_)) | Err(_) if self.can_go_on() => {
+                        if self.question.as_ref().is_some_and(|it| it.continuation.may_gzip) {
+                            yield self.call.mark().gzip.unwrap_or_default().end().into();
+                        }
+                        break;
+                    }
+                    _ => Err(BROKEN_OFF)?,
+                }
+            }
+        };
+        pieces.boxed()
+    }
+
+    fn can_go_on(&self) -> bool {
+        !self.has_begun || self.is_events && self.call.mark().is_resumable()
+    }
+
+    /// Returns what the worker has sent, and deals with all else.
+    async fn next(&mut self, outlet: Option<&Outlet>) -> Result<Heard, Refusal> {
+        loop {
+            let heard = tokio::select! {
+                biased;
+                () = self.drain.begun(), if !self.has_drained => {
+                    self.call.send(Order::Drain);
+                    self.has_drained = true;
+                    continue;
+                }
+                heard = self.call.next(outlet) => heard,
+            };
+            match (heard, &self.question) {
+                (Heard::Review, Some(question)) if self.call.has_withdrawn(&question.warrant.shape.name) => {
+                    return Err(WITHDRAWN);
+                }
+                (Heard::Standby(link), Some(question)) => {
+                    self.call.stand_by_on(link);
+                    let keep = || Order::Keep(0, Box::new(question.warrant.clone()));
+                    self.call.standby().into_iter().for_each(|standby| standby.send(keep()));
+                }
+                (Heard::Leave { .. }, _) if self.can_go_on() => Box::pin(self.ask_again()).await?,
+                (Heard::Leave { is_lost: true }, _) => return Err(BROKEN_OFF),
+                (Heard::Review | Heard::Standby(_) | Heard::Leave { .. }, _) => {}
+                (heard, _) => return Ok(heard),
+            }
+        }
+    }
+
+    async fn ask_again(&mut self) -> Result<(), Refusal> {
+        self.call.hand_over().await?;
+        let (mut question, mark) = (self.question.clone().ok_or(BROKEN_OFF)?, self.call.mark());
+        question.mark = self.has_begun.then_some(mark);
+        if mark.position != Position::default() {
+            (question.continuation.offset, question.continuation.witness) =
+                (Offset::Through(mark.position), mark.witness);
+        }
+        self.call.send(Order::Answer(question));
+        self.has_drained = false;
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! A client's conversation as its connection sees it, which can go on with another node.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use sv_model::ShapeName;
+use sv_serve::Refusal;
+
+use super::conversation::{Conversation, Heard, Link, Role};
+use super::edge::Edge;
+use super::messages::Mark;
+use super::orders::Order;
+use crate::transport::outlet::Outlet;
+use crate::upstream::Upstream;
+
+pub struct Call {
+    /// A call to the workers of the same process has none, and never moves.
+    edge: Option<Arc<Edge>>,
+    current: Conversation,
+    standby: Option<Conversation>,
+}
+
+impl Call {
+    pub async fn place(upstream: &Upstream, hash: u64) -> Result<Call, Refusal> {
+        let (edge, current) = match upstream {
+            Upstream::Workers(workers) => (None, workers.attach(hash)),
+            Upstream::Edge(edge) => (Some(edge.clone()), edge.link_for(hash).await?.attach(hash)),
+        };
+        // The shapes in force may have changed since the client was authorised.
+        if let Some(edge) = &edge {
+            current.0.tell(Heard::Review);
+            edge.has_arrival.store(true, Relaxed);
+        }
+        Ok(Call { edge, current, standby: None })
+    }
+
+    pub fn send(&self, order: Order) {
+        self.current.send(order);
+    }
+
+    pub fn standby(&self) -> Option<&Conversation> {
+        self.standby.as_ref()
+    }
+
+    /// [`Conversation::next`].
+    pub async fn next(&self, outlet: Option<&Outlet>) -> Heard {
+        self.current.next(outlet).await
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.current.mark()
+    }
+
+    pub fn set_mark(&self, mark: Mark) {
+        self.current.set_mark(mark);
+    }
+
+    /// Whether the edge has withdrawn the shape. The workers of the same process see to that themselves.
+    pub fn has_withdrawn(&self, name: &Option<Arc<ShapeName>>) -> bool {
+        self.edge.iter().zip(name).any(|(edge, name)| !edge.serves(name))
+    }
+
+    /// Says that the call will last, so that it is worth a standby, and worth moving to a better node.
+    pub fn stay(&self) {
+        if let Some(edge) = self.edge.as_ref().filter(|_| matches!(self.current.0.role(), Role::Brief)) {
+            self.current.0.set_role(Role::Lasting(None));
+            edge.placement.lock().watch(&self.current.0);
+        }
+    }
+
+    /// Replaces the standby with an empty one, or with none.
+    pub fn stand_by_on(&mut self, link: Option<Arc<Link>>) {
+        self.standby = link.map(|link| link.attach(self.current.0.hash));
+        self.standby.iter().for_each(|it| it.0.set_role(Role::Standby { is_ready: false }));
+        self.current.0.set_role(Role::Lasting(self.standby.as_ref().map(|it| it.0.clone())));
+    }
+
+    /// Ends the conversation, of which nothing more reaches the client, and begins another from its mark. Returns whether
+    /// that was the standby. The caller must then send the order that it begins with.
+    pub async fn hand_over(&mut self) -> Result<bool, Refusal> {
+        let edge = self.edge.as_ref().expect("only an edge's calls are told to leave");
+        let standby = self.standby.take().filter(|it| edge.placement.lock().is_usable(&it.0.link));
+        let (has_standby, hash) = (standby.is_some(), self.current.0.hash);
+        let next = match standby {
+            Some(standby) => standby,
+            None => edge.link_for(hash).await?.attach(hash),
+        };
+        next.0.set_role(Role::Brief);
+        // A standby is told nothing, so its link may have ended just now.
+        if next.0.link.is_closed() {
+            next.0.tell(Heard::Leave { is_lost: true });
+        }
+        next.0.tell(Heard::Review);
+        next.set_mark(self.current.mark());
+        self.current = next;
+        metrics::counter!("sharedview_edge_resumes_total").increment(1);
+        Ok(has_standby)
+    }
+}

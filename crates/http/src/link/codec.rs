@@ -1,0 +1,197 @@
+//! A turn as it crosses from a serve node to an edge.
+//!
+//! A message is the length of an [`Envelope`], that envelope, and then the bytes of its writes. Both ends remember the
+//! latest of those, so the bytes that go to many clients cross once.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use sv_model::{DecodeError, format};
+
+use super::line::Turn;
+use super::messages::{ConversationId, Down, Edition, Mark, Note, Report, Signal, Write};
+
+/// Both ends must agree on these two, so a change needs a new version of the calls between nodes.
+const MEMORY_BYTES: usize = 1 << 20;
+const MOST_TEXTS: usize = 1024;
+
+/// What a node says of itself in a message. It holds for all of that message's writes.
+#[derive(Default, Serialize, Deserialize)]
+pub struct News {
+    /// The number by which the edge's calls name the link. The first message has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub link: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub report: Option<Report>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub edition: Option<Edition>,
+}
+
+/// The items are packed, so a later build says more about them in a further list.
+#[derive(Serialize, Deserialize)]
+struct Envelope {
+    news: News,
+    #[serde(with = "format::packed")]
+    items: Vec<(ConversationId, Item)>,
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    notes: VecDeque<Vec<Note>>,
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    signals: VecDeque<Signal>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Item {
+    Write { text: Text, mark: Mark, has_notes: bool },
+    Signal,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Text {
+    /// The next so many bytes of the message.
+    New(usize),
+    /// The same as the new text of this number, which counts from the start of the link.
+    Repeated(u64),
+}
+
+/// The latest new texts.
+#[derive(Default)]
+struct Memory {
+    texts: VecDeque<Bytes>,
+    forgotten: u64,
+    bytes: usize,
+}
+
+impl Memory {
+    fn add(&mut self, text: Bytes, mut forget: impl FnMut(Bytes)) {
+        self.bytes += text.len();
+        self.texts.push_back(text);
+        while self.bytes > MEMORY_BYTES || self.texts.len() > MOST_TEXTS {
+            let oldest = self.texts.pop_front().expect("it is over a bound");
+            (self.bytes, self.forgotten) = (self.bytes - oldest.len(), self.forgotten + 1);
+            forget(oldest);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Encoder {
+    memory: Memory,
+    numbers: HashMap<Bytes, u64>,
+}
+
+impl Encoder {
+    pub fn encode(&mut self, news: News, turn: Turn) -> Bytes {
+        let (notes, signals) = Default::default();
+        let mut envelope = Envelope { news, items: Vec::with_capacity(turn.len()), notes, signals };
+        let mut texts = Vec::new();
+        for (id, down) in turn {
+            let item = match down {
+                Down::Signal(signal) => {
+                    envelope.signals.push_back(signal);
+                    Item::Signal
+                }
+                Down::Write(Write { bytes, mark, notes }) => {
+                    let has_notes = !notes.is_empty();
+                    envelope.notes.extend(has_notes.then_some(notes));
+                    Item::Write { text: self.name(bytes, &mut texts), mark, has_notes }
+                }
+            };
+            envelope.items.push((id, item));
+        }
+        let mut message = format::append(vec![0; 4], &envelope);
+        let length = message.len() as u32 - 4;
+        message[..4].copy_from_slice(&length.to_be_bytes());
+        message.reserve_exact(texts.iter().map(Bytes::len).sum());
+        texts.iter().for_each(|text| message.extend_from_slice(text));
+        message.into()
+    }
+
+    fn name(&mut self, text: Bytes, new: &mut Vec<Bytes>) -> Text {
+        if let Some(number) = self.numbers.get(&text) {
+            return Text::Repeated(*number);
+        }
+        // The write's own bytes may be a part of something much larger, or hold memory that others wait for.
+        let copy = Bytes::copy_from_slice(&text);
+        self.numbers.insert(copy.clone(), self.memory.forgotten + self.memory.texts.len() as u64);
+        self.memory.add(copy, |oldest| _ = self.numbers.remove(&oldest));
+        let name = Text::New(text.len());
+        new.push(text);
+        name
+    }
+}
+
+#[derive(Default)]
+pub struct Decoder(Memory);
+
+impl Decoder {
+    pub fn decode(&mut self, message: Bytes) -> Result<(News, Turn), DecodeError> {
+        let (length, rest) = message.split_first_chunk().ok_or(DecodeError::Damaged)?;
+        let (envelope, mut texts) =
+            rest.split_at_checked(u32::from_be_bytes(*length) as usize).ok_or(DecodeError::Damaged)?;
+        let Envelope { news, items, mut notes, mut signals } = format::decode(envelope)?;
+        let Decoder(memory) = self;
+        let mut read = |item| {
+            let Item::Write { text, mark, has_notes } = item else {
+                return signals.pop_front().map(Down::Signal);
+            };
+            let bytes = match text {
+                Text::Repeated(number) => {
+                    memory.texts.get(number.checked_sub(memory.forgotten)? as usize)?.clone()
+                }
+                Text::New(length) => {
+                    // A blocked client would otherwise keep the whole message.
+                    let text = Bytes::copy_from_slice(texts.split_off(..length)?);
+                    memory.add(text.clone(), drop);
+                    text
+                }
+            };
+            Some(Down::Write(Write {
+                bytes,
+                mark,
+                notes: if has_notes { notes.pop_front()? } else { Vec::new() },
+            }))
+        };
+        let turn: Option<Turn> = items.into_iter().map(|(id, item)| Some((id, read(item)?))).collect();
+        Ok((news, turn.ok_or(DecodeError::Damaged)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    fn turn_of(texts: &[Bytes]) -> Turn {
+        let write = |text: &Bytes| Down::Write(Write { bytes: text.clone(), ..Write::default() });
+        (0..).zip(texts.iter().map(write)).collect()
+    }
+
+    #[test]
+    fn every_write_arrives_whatever_both_ends_have_forgotten() {
+        let (mut random, mut encoder, mut decoder) =
+            (StdRng::seed_from_u64(1), Encoder::default(), Decoder::default());
+        let length =
+            |number: usize| [0, 3, 400, 400, 400, 9000, 70_000][number % 7] * (1 + number / 2990 * 20);
+        let all = Vec::from_iter((0..3000).map(|it| Bytes::from(format!("{it:04}").repeat(length(it) / 4))));
+        for _ in 0..300 {
+            let texts =
+                Vec::from_iter(all.choose_multiple(&mut random, 20).flat_map(|it| [it.clone(), it.clone()]));
+            let (_, turn) = decoder.decode(encoder.encode(News::default(), turn_of(&texts))).unwrap();
+            assert_eq!(turn.len(), texts.len());
+            for ((_, down), text) in turn.iter().zip(&texts) {
+                assert!(matches!(down, Down::Write(write) if write.bytes == text));
+            }
+            assert!(encoder.numbers.len() <= MOST_TEXTS);
+        }
+    }
+
+    #[test]
+    fn a_write_for_many_clients_crosses_once() {
+        let (mut encoder, texts) = (Encoder::default(), vec![Bytes::from(vec![7; 50_000]); 100]);
+        let bytes = [(); 3].map(|()| encoder.encode(News::default(), turn_of(&texts)).len());
+        assert!(bytes.iter().sum::<usize>() < 55_000, "{bytes:?}");
+    }
+}

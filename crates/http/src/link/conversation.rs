@@ -1,0 +1,266 @@
+//! The sockets' end of one link.
+//!
+//! Waking a connection's own task costs nearly as much as a write, since its memory is cold. So an idle task lends its
+//! socket, and the link writes whole transactions to it in a loop. For anything else the link wakes the task.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::task::{Context, Poll, Waker};
+
+use parking_lot::Mutex;
+use sv_ports::NodeId;
+
+use super::line::Turn;
+use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Write};
+use super::orders::{Order, Up};
+use crate::transport::outlet::Outlet;
+
+/// The link lets other tasks run after so many writes, which take about a millisecond.
+const WRITES_AT_ONCE: usize = 64;
+
+pub struct Link {
+    pub node: NodeId,
+    send: Box<dyn Fn(Up) + Send + Sync>,
+    inboxes: Mutex<BTreeMap<ConversationId, Arc<Inbox>>>,
+    next_id: AtomicU64,
+    is_closed: AtomicBool,
+    /// How many of its conversations are standbys, and how many of those are not yet ready.
+    pub standbys: AtomicUsize,
+    pub warming: AtomicUsize,
+}
+
+/// What a conversation's task is woken for.
+pub enum Heard {
+    Head(Box<Head>),
+    /// The task must flush its connection, even if this is empty.
+    Write(Write),
+    End,
+    Abort,
+    /// It should go on with another node. Unless this one `is_lost`, it may wait for a better moment.
+    Leave {
+        is_lost: bool,
+    },
+    /// It should have a standby on this link, or none.
+    Standby(Option<Arc<Link>>),
+    /// The shapes in force may have changed. Whatever follows may be from under the new ones.
+    Review,
+}
+
+/// The part of a conversation that its link refers to.
+pub struct Inbox {
+    pub link: Arc<Link>,
+    /// It decides the conversation's node and worker.
+    pub hash: u64,
+    id: ConversationId,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The worker's credit bounds it.
+    queue: VecDeque<Heard>,
+    waker: Option<Waker>,
+    outlet: Option<Outlet>,
+    /// That of the last write that has left the queue.
+    mark: Mark,
+    /// The bytes that have left the queue, and for which the worker has yet to be given credit.
+    written: u32,
+    role: Role,
+}
+
+#[derive(Clone, Default)]
+pub enum Role {
+    /// A request that will soon have been answered, and so stays where it is.
+    #[default]
+    Brief,
+    /// A live request or a channel, with its standby if it has one.
+    Lasting(Option<Arc<Inbox>>),
+    Standby {
+        is_ready: bool,
+    },
+    Ended,
+}
+
+impl Link {
+    pub fn new(node: NodeId, send: impl Fn(Up) + Send + Sync + 'static) -> Arc<Link> {
+        let (inboxes, next_id, is_closed, standbys, warming) = Default::default();
+        Arc::new(Link { node, send: Box::new(send), inboxes, next_id, is_closed, standbys, warming })
+    }
+
+    pub fn attach(self: &Arc<Link>, hash: u64) -> Conversation {
+        let id = self.next_id.fetch_add(1, Relaxed);
+        let inbox = Arc::new(Inbox { link: self.clone(), hash, id, state: Mutex::default() });
+        self.inboxes.lock().insert(id, inbox.clone());
+        (self.send)(Up::Attach { id, hash });
+        if self.is_closed() {
+            inbox.tell(Heard::Leave { is_lost: true });
+        }
+        Conversation(inbox)
+    }
+
+    pub fn inboxes(&self) -> Vec<Arc<Inbox>> {
+        self.inboxes.lock().values().cloned().collect()
+    }
+
+    pub fn conversations(&self) -> usize {
+        self.inboxes.lock().len()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.load(Relaxed)
+    }
+
+    pub fn close(&self) {
+        self.is_closed.store(true, Relaxed);
+        self.inboxes().iter().for_each(|inbox| inbox.tell(Heard::Leave { is_lost: true }));
+    }
+
+    pub async fn deliver(&self, turn: Turn) {
+        let mut direct_writes = 0;
+        for (count, (id, down)) in (1..).zip(turn) {
+            let inbox = self.inboxes.lock().get(&id).cloned();
+            direct_writes += u64::from(inbox.is_some_and(|inbox| inbox.take(down)));
+            if count % WRITES_AT_ONCE == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        if direct_writes > 0 {
+            metrics::counter!("sharedview_relayed_writes_total").increment(direct_writes);
+        }
+    }
+}
+
+impl Inbox {
+    /// Returns whether it has written to the socket.
+    fn take(&self, down: Down) -> bool {
+        let mut state = self.state.lock();
+        let heard = match down {
+            Down::Write(Write { bytes, mark, notes })
+                if mark.is_resumable()
+                    && notes.is_empty()
+                    && let Some(outlet) = &state.outlet =>
+            {
+                let is_sent = outlet.write_now(&bytes);
+                self.note_written(&mut state, bytes.len(), mark);
+                if !is_sent {
+                    state.push(Heard::Write(Write { mark, ..Write::default() }));
+                }
+                return true;
+            }
+            Down::Write(write) => Heard::Write(write),
+            Down::Signal(Signal::Head(head)) => Heard::Head(head),
+            Down::Signal(Signal::End) => Heard::End,
+            Down::Signal(Signal::Abort) => Heard::Abort,
+            Down::Signal(Signal::Ready) => {
+                if let Role::Standby { .. } = state.role {
+                    self.change_role(&mut state, Role::Standby { is_ready: true });
+                }
+                return false;
+            }
+        };
+        state.push(heard);
+        false
+    }
+
+    fn note_written(&self, state: &mut State, bytes: usize, mark: Mark) {
+        (state.mark, state.written) = (mark, state.written + bytes as u32);
+        if state.written >= CREDIT_BYTES / 2 {
+            (self.link.send)(Up::Credit(self.id, std::mem::take(&mut state.written)));
+        }
+    }
+
+    /// A blocked client's task hears nothing, so it is not told the same again.
+    pub fn tell(&self, heard: Heard) {
+        let mut state = self.state.lock();
+        let is_told = |earlier: &Heard| match (earlier, &heard) {
+            (Heard::Leave { is_lost: was_lost }, Heard::Leave { is_lost }) => was_lost >= is_lost,
+            (Heard::Standby(_), Heard::Standby(_)) => true,
+            _ => false,
+        };
+        if !matches!(state.role, Role::Standby { .. }) && !state.queue.iter().any(is_told) {
+            state.push(heard);
+        }
+    }
+
+    pub fn role(&self) -> Role {
+        self.state.lock().role.clone()
+    }
+
+    pub fn set_role(&self, role: Role) {
+        self.change_role(&mut self.state.lock(), role);
+    }
+
+    fn change_role(&self, state: &mut State, role: Role) {
+        let former = std::mem::replace(&mut state.role, role);
+        for (role, step) in [(&former, usize::MAX), (&state.role, 1)] {
+            if let Role::Standby { is_ready } = role {
+                self.link.standbys.fetch_add(step, Relaxed);
+                self.link.warming.fetch_add(if *is_ready { 0 } else { step }, Relaxed);
+            }
+        }
+    }
+}
+
+impl State {
+    fn push(&mut self, heard: Heard) {
+        self.queue.push_back(heard);
+        self.outlet = None;
+        self.waker.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+/// It ends when this is dropped.
+pub struct Conversation(pub Arc<Inbox>);
+
+impl Conversation {
+    pub fn send(&self, order: Order) {
+        (self.0.link.send)(Up::Order(self.0.id, order));
+    }
+
+    /// Where the client is, once it has been sent all that [`Conversation::next`] has given.
+    pub fn mark(&self) -> Mark {
+        self.0.state.lock().mark
+    }
+
+    pub fn set_mark(&self, mark: Mark) {
+        self.0.state.lock().mark = mark;
+    }
+
+    /// Lends the outlet, which must have been flushed, for as long as it waits. It is cancel-safe.
+    pub async fn next(&self, outlet: Option<&Outlet>) -> Heard {
+        struct Loan<'a>(&'a Inbox);
+        impl Drop for Loan<'_> {
+            fn drop(&mut self) {
+                self.0.state.lock().outlet = None;
+            }
+        }
+        let _loan = Loan(&self.0);
+        poll_fn(|context| self.poll(context, outlet)).await
+    }
+
+    fn poll(&self, context: &mut Context<'_>, outlet: Option<&Outlet>) -> Poll<Heard> {
+        let mut state = self.0.state.lock();
+        let Some(heard) = state.queue.pop_front() else {
+            (state.queue, state.waker, state.outlet) =
+                (VecDeque::new(), Some(context.waker().clone()), outlet.cloned());
+            return Poll::Pending;
+        };
+        if let Heard::Write(write) = &heard {
+            self.0.note_written(&mut state, write.bytes.len(), write.mark);
+        }
+        Poll::Ready(heard)
+    }
+}
+
+impl Drop for Conversation {
+    fn drop(&mut self) {
+        let Inbox { link, id, state, .. } = &*self.0;
+        link.inboxes.lock().remove(id);
+        self.0.set_role(Role::Ended);
+        state.lock().queue.clear();
+        (link.send)(Up::Detach(*id));
+    }
+}

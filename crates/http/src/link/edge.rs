@@ -1,0 +1,243 @@
+//! The edge role: a link to each serve node, and the catalog that they bring.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use sv_model::{Catalog, Epoch, Position, format};
+use sv_ports::{Ingest, NodeId, Outage, Relays};
+use sv_serve::{Refusal, ShapesJudge};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::codec::{Decoder, News};
+use super::conversation::{Heard, Link};
+use super::line::Turn;
+use super::messages::Edition;
+use super::orders::Up;
+use super::placement::{Placement, ServeNode, TICK};
+
+const NO_NODE: Refusal = Refusal::Unavailable("no serve node is available");
+/// How long a client waits for a node, or for the log to reach one.
+const PATIENCE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The connection notices a dead node much sooner. This is for one that answers pings, and nothing else.
+const SILENCE: Duration = Duration::from_secs(30);
+/// The most that one call to a node carries.
+const CALL_MESSAGES: usize = 512;
+
+pub struct Edge {
+    relays: Arc<dyn Relays>,
+    ingest: Arc<dyn Ingest>,
+    /// It is never held across an await, and is taken before `shapes`.
+    pub(super) placement: Mutex<Placement>,
+    shapes: Mutex<Shapes>,
+    pub(crate) has_arrival: AtomicBool,
+}
+
+#[derive(Default)]
+struct Shapes {
+    edition: Option<Edition>,
+    judge: Option<Arc<dyn ShapesJudge>>,
+}
+
+impl Edge {
+    /// With `has_standbys`, each channel and live request is kept ready on a second node. The edge runs as long as its
+    /// runtime does.
+    pub fn start(relays: Arc<dyn Relays>, ingest: Arc<dyn Ingest>, has_standbys: bool) -> Arc<Edge> {
+        let (placement, shapes, has_arrival) = Default::default();
+        let edge = Arc::new(Edge { relays, ingest, placement, shapes, has_arrival });
+        edge.placement.lock().has_standbys = has_standbys;
+        tokio::spawn(edge.clone().run());
+        edge
+    }
+
+    async fn run(self: Arc<Edge>) -> Infallible {
+        let (mut tasks, mut links) = (JoinSet::new(), BTreeMap::<NodeId, AbortHandle>::new());
+        loop {
+            while let Some(ended) = tasks.try_join_next() {
+                ended.expect("a link does not panic");
+            }
+            links.retain(|_, task| !task.is_finished());
+            for node in self.relays.nodes() {
+                links.entry(node).or_insert_with(|| tasks.spawn(self.clone().keep_link(node)));
+            }
+            self.tick();
+            sleep(TICK).await;
+        }
+    }
+
+    fn tick(&self) {
+        let mut placement = self.placement.lock();
+        placement.judge_nodes();
+        placement.settle();
+        let standbys: usize = placement.nodes.values().map(|it| it.link.standbys.load(Relaxed)).sum();
+        metrics::gauge!("sharedview_edge_links").set(placement.nodes.len() as f64);
+        metrics::gauge!("sharedview_edge_subscriptions").set(conversations(&placement) as f64);
+        metrics::gauge!("sharedview_edge_spares").set(standbys as f64);
+        metrics::gauge!("sharedview_serve_position").set(placement.frontier().0 as f64);
+    }
+
+    /// Runs one link to its end.
+    async fn keep_link(self: Arc<Edge>, node: NodeId) {
+        let mut messages = Messages(self.relays.follow(node), Decoder::default());
+        let Ok((News { link: Some(number), report: Some(report), edition }, _)) = messages.next().await
+        else {
+            return;
+        };
+        let (sender, orders) = mpsc::unbounded();
+        let link = Link::new(node, move |up| _ = sender.unbounded_send(up));
+        let new = ServeNode::new(link.clone(), report, self.relays.is_near(node));
+        self.placement.lock().nodes.insert(node, new);
+        self.take_news(node, News { edition, ..News::default() });
+        let receive = async {
+            loop {
+                let (news, turn) = messages.next().await?;
+                self.take_news(node, news);
+                link.deliver(turn).await;
+            }
+        };
+        let Err(reason): Result<Infallible, String> = tokio::select! {
+            biased;
+            failure = self.send_orders(node, number, orders) => failure,
+            failure = receive => failure,
+        };
+        tracing::warn!(node = %format_args!("{:016x}", node.0), reason, "lost a serve node");
+        metrics::counter!("sharedview_edge_links_lost_total").increment(1);
+        let mut placement = self.placement.lock();
+        placement.nodes.remove(&node);
+        placement.judge_nodes();
+        drop(placement);
+        link.close();
+    }
+
+    /// One call is under way at a time, which keeps their order. After a failure nobody can tell what the node has taken.
+    async fn send_orders(
+        &self,
+        node: NodeId,
+        number: u64,
+        orders: mpsc::UnboundedReceiver<Up>,
+    ) -> Result<Infallible, String> {
+        let mut batches = orders.ready_chunks(CALL_MESSAGES);
+        loop {
+            let batch = batches.next().await.expect("the link has the sender");
+            let request = format::encode(&(number, batch)).into();
+            let refusal = self.relays.send(node, request).await.map_err(|outage| outage.to_string())?;
+            if !refusal.is_empty() {
+                return Err(String::from_utf8_lossy(&refusal).into());
+            }
+        }
+    }
+
+    fn take_news(&self, node: NodeId, News { report, edition, .. }: News) {
+        let mut placement = self.placement.lock();
+        let sender = placement.nodes.get_mut(&node).expect("its link is open");
+        sender.heard = Instant::now();
+        report.into_iter().for_each(|report| sender.take_report(report));
+        let Some(edition) = edition else { return };
+        let Shapes { edition: known, judge } = &mut *self.shapes.lock();
+        if known.as_ref().is_some_and(|known| edition.precedes(known)) {
+            return;
+        }
+        let (new, former) = (&edition.catalog, known.take().unwrap_or_default().catalog);
+        if let Some(judge) = judge
+            && (new.named_shapes != former.named_shapes || new.policies != former.policies)
+        {
+            judge.take_catalog(new);
+            let inboxes = placement.nodes.values().flat_map(|it| it.link.inboxes());
+            inboxes.for_each(|inbox| inbox.tell(Heard::Review));
+        }
+        (placement.history, *known) = (edition.history(), Some(edition));
+    }
+
+    /// The link for a hash. It waits while no node can take a client.
+    pub(super) async fn link_for(&self, hash: u64) -> Result<Arc<Link>, Refusal> {
+        let choose = |it: &Placement| Some(it.next_for(hash, None).filter(|_| it.hears_log())?.link.clone());
+        self.wait_for(choose).await.ok_or(NO_NODE)
+    }
+
+    async fn wait_for<T>(&self, find: impl Fn(&Placement) -> Option<T>) -> Option<T> {
+        let began = Instant::now();
+        loop {
+            let found = find(&self.placement.lock());
+            if found.is_some() || began.elapsed() > PATIENCE {
+                return found;
+            }
+            Box::pin(sleep(POLL_INTERVAL)).await;
+        }
+    }
+
+    pub fn health(&self) -> Result<(), Refusal> {
+        match &*self.placement.lock() {
+            placement if placement.hears_log() => Ok(()),
+            placement if placement.nodes.is_empty() => Err(NO_NODE),
+            _ => Err(Refusal::Unavailable("no serve node hears the log")),
+        }
+    }
+
+    pub fn supply(&self) -> super::placement::Supply {
+        self.placement.lock().supply()
+    }
+
+    /// How far the furthest node has come.
+    pub fn frontier(&self) -> Position {
+        self.placement.lock().frontier()
+    }
+
+    /// How many channels and requests it has.
+    pub fn conversations(&self) -> usize {
+        conversations(&self.placement.lock())
+    }
+
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.shapes.lock().edition.as_ref().map(|it| it.epoch)
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.shapes.lock().edition.as_ref().map(|it| it.catalog.clone()).unwrap_or_default()
+    }
+
+    pub fn judge_shapes_by(&self, judge: Arc<dyn ShapesJudge>) {
+        let mut shapes = self.shapes.lock();
+        judge.take_catalog(&shapes.edition.clone().unwrap_or_default().catalog);
+        shapes.judge = Some(judge);
+    }
+
+    pub fn serves(&self, name: &sv_model::ShapeName) -> bool {
+        self.shapes.lock().judge.as_ref().is_none_or(|judge| judge.serves(name))
+    }
+
+    /// Returns once some node has reached the position, and has sent its catalog, or the epoch has ended.
+    pub async fn pass(&self, epoch: Epoch, position: Position) -> Result<(), Refusal> {
+        let has_passed =
+            |it: &Placement| (it.history.epoch != epoch || it.frontier() >= position).then_some(());
+        self.wait_for(has_passed).await.ok_or(Refusal::Unavailable("this node is behind the log"))
+    }
+
+    pub async fn pass_source(&self, epoch: Epoch) -> Result<(), Refusal> {
+        self.pass(epoch, self.ingest.head().await?).await
+    }
+}
+
+fn conversations(placement: &Placement) -> usize {
+    let of_link = |link: &Link| link.conversations().saturating_sub(link.standbys.load(Relaxed));
+    placement.nodes.values().map(|it| of_link(&it.link)).sum()
+}
+
+struct Messages(BoxStream<'static, Result<Bytes, Outage>>, Decoder);
+
+impl Messages {
+    async fn next(&mut self) -> Result<(News, Turn), String> {
+        let message = timeout(SILENCE, self.0.next()).await.map_err(|_| "it has gone silent")?;
+        let message = message.ok_or("it has ended the link")?.map_err(|outage| outage.to_string())?;
+        self.1.decode(message).map_err(|error| error.to_string())
+    }
+}

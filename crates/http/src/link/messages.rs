@@ -1,0 +1,168 @@
+//! What a worker sends to the side with the socket.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hyper::header::{HeaderMap, HeaderName, HeaderValue};
+use serde::{Deserialize, Serialize};
+use sv_model::{Catalog, Epoch, Position, SourceHistory, Witness};
+use sv_serve::Handle;
+
+use crate::stream::handle;
+use crate::transport::gzip::Gzip;
+
+/// The side with the socket chooses it, and never uses it twice on one link.
+pub type ConversationId = u64;
+/// Names one shape of a conversation. A client chooses the ids of its shapes, and may use one twice.
+pub type Key = u32;
+
+/// A worker stops once it is this far ahead of a conversation's socket.
+pub const CREDIT_BYTES: u32 = 64 << 10;
+
+pub enum Down {
+    Write(Write),
+    Signal(Signal),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Signal {
+    /// The start of an HTTP response.
+    Head(Box<Head>),
+    /// All has been written.
+    End,
+    /// The client must not take what it has been sent for the whole.
+    Abort,
+    /// A standby has its subscriptions live, as far as it can.
+    Ready,
+}
+
+/// Bytes for the socket, framed and compressed.
+#[derive(Default)]
+pub struct Write {
+    pub bytes: Bytes,
+    pub mark: Mark,
+    pub notes: Vec<Note>,
+}
+
+/// Where a write leaves the client. It is packed, so its fields can never change.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Mark {
+    pub standing: Standing,
+    /// That of the last checkpoint or `up-to-date`. It is zero if the conversation has had none.
+    pub position: Position,
+    pub witness: Option<Witness>,
+    /// The state of the response's compression, if it has any.
+    pub gzip: Option<Gzip>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The client has been sent nothing beyond the position, so any worker can go on from there.
+    #[default]
+    Resumable,
+    /// It has been sent a part of what leads to a later position.
+    Unfinished,
+    /// It has been sent a part of a frame, so no other frame may follow.
+    Torn,
+}
+
+impl Mark {
+    pub fn at(position: Position, witness: Option<Witness>) -> Mark {
+        Mark { position, witness, ..Mark::default() }
+    }
+
+    pub fn with(self, standing: Standing, gzip: Option<Gzip>) -> Mark {
+        Mark { standing, gzip, ..self }
+    }
+
+    pub fn is_resumable(&self) -> bool {
+        self.standing == Standing::Resumable
+    }
+}
+
+/// What a write has told the client of one shape.
+#[derive(Serialize, Deserialize)]
+pub struct Note {
+    pub key: Key,
+    /// The handle with which it goes on from each later mark. It is `None` if the shape has ended.
+    #[serde(with = "handle::as_text")]
+    pub handle: Option<Handle>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Head {
+    pub status: u16,
+    #[serde(with = "pairs")]
+    pub headers: HeaderMap,
+    /// Whether the body is the one write that follows.
+    pub is_whole: bool,
+}
+
+mod pairs {
+    use serde::de::Error;
+
+    use super::*;
+
+    pub fn serialize<S: serde::Serializer>(headers: &HeaderMap, output: S) -> Result<S::Ok, S::Error> {
+        let pair = |(name, value): (&HeaderName, &HeaderValue)| {
+            (name.as_str().to_owned(), Bytes::copy_from_slice(value.as_bytes()))
+        };
+        Vec::from_iter(headers.iter().map(pair)).serialize(output)
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(input: D) -> Result<HeaderMap, D::Error> {
+        let pair = |(name, value): (&str, &[u8])| Some((name.parse().ok()?, value.try_into().ok()?));
+        let pairs = Vec::<(&str, &[u8])>::deserialize(input)?.into_iter().map(pair);
+        let pairs: Option<Vec<(HeaderName, HeaderValue)>> = pairs.collect();
+        pairs.map(HeaderMap::from_iter).ok_or_else(|| D::Error::custom("a header is malformed"))
+    }
+}
+
+/// What a serve node says of itself to its edges.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub condition: Condition,
+    /// Whether it takes new clients.
+    pub hears_log: bool,
+    /// Whether it fails its health check.
+    pub is_failing: bool,
+    pub history: SourceHistory,
+    pub frontier: Position,
+}
+
+/// An edge prefers the nodes that come first in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Condition {
+    Fit,
+    /// It delivers changes, but late.
+    Busy,
+    /// It delivers none, as when it does not hear the log.
+    Stuck,
+    Leaving,
+}
+
+/// A catalog, with the place in the log from which it holds.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Edition {
+    pub epoch: Epoch,
+    pub since: Position,
+    pub catalog: Arc<Catalog>,
+}
+
+impl Edition {
+    pub fn history(&self) -> SourceHistory {
+        SourceHistory { epoch: self.epoch, incarnation: self.catalog.lineage.current() }
+    }
+
+    /// Whether this one is known to be no later. Positions go back at a restore, so they count only within one history.
+    pub fn precedes(&self, other: &Edition) -> bool {
+        let (ours, theirs) = (self.history(), other.history());
+        if ours == theirs {
+            self.since <= other.since
+        } else if ours.epoch == theirs.epoch {
+            other.catalog.lineage.includes(ours.incarnation, Position::default())
+        } else {
+            false
+        }
+    }
+}

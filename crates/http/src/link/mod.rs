@@ -1,0 +1,25 @@
+//! The link between the side of a node that has the sockets and the workers that answer.
+//!
+//! Each request for a shape, and each channel, is one *conversation*. The side with the socket has authorised it, and sends
+//! `orders`. A worker answers with finished bytes, as `messages`. Between threads they pass as they are, and between an
+//! edge and a serve node by the `codec`.
+//!
+//! ```text
+//!  call ─► conversation ──── orders, credit ────► peer ─► a task on a worker
+//!             ▲                                                │
+//!  sockets ◄──┴───────────── one turn of writes ◄── outbox ◄───┘ line
+//!
+//!  edge, placement                                relay
+//! ```
+
+pub mod call;
+mod codec;
+pub mod conversation;
+pub mod edge;
+pub mod line;
+pub mod messages;
+pub mod orders;
+pub mod peer;
+pub mod placement;
+pub mod relay;
+pub mod standby;

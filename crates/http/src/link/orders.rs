@@ -1,0 +1,121 @@
+//! What the side with the socket sends to a worker.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use sv_model::{Position, Witness};
+use sv_serve::{Handle, ShapeId};
+
+use super::messages::{ConversationId, Key, Mark};
+use crate::access::cipher::Cipher;
+use crate::access::term::Consent;
+use crate::access::warrant::Warrant;
+use crate::electric::reply::Preferences;
+use crate::electric::request::Continuation;
+use crate::stream::handle;
+use crate::stream::offset::Offset;
+
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    /// Begins a conversation, on the worker that the hash picks.
+    Attach {
+        id: ConversationId,
+        hash: u64,
+    },
+    Order(ConversationId, Order),
+    /// So many more bytes have gone to the socket.
+    Credit(ConversationId, u32),
+    Detach(ConversationId),
+}
+
+/// A conversation is a [standby](super::standby) until it has had `Answer` or `Open`.
+#[derive(Serialize, Deserialize)]
+pub enum Order {
+    /// Has a standby keep a shape live.
+    Keep(Key, Box<Warrant>),
+    Forget(Key),
+    /// Begins a request of Electric's protocol.
+    Answer(Box<Question>),
+    /// Has the response end at the next boundary between transactions.
+    Drain,
+    /// Begins a channel.
+    Open(Box<ChannelStart>),
+    Add(Box<Entry>),
+    Remove(ShapeId),
+    /// The shape has been authorised with another token.
+    Renew(ShapeId, Box<Warrant>),
+    /// Removes the shape, and then sends this frame.
+    End(ShapeId, Bytes),
+}
+
+/// An authorised request of Electric's protocol.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Question {
+    pub warrant: Warrant,
+    pub continuation: Continuation,
+    pub preferences: Preferences,
+    pub settings: Settings,
+    /// It is set if the request goes on with an event stream that another worker began.
+    pub mark: Option<Mark>,
+}
+
+/// The settings that a response depends on. They are the edge's, since a serve node may have been given no flag about
+/// clients, and another secret.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settings {
+    pub cipher: Cipher,
+    pub heartbeat: Duration,
+    pub page_timeout: Duration,
+    pub cache_max_age: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ChannelStart {
+    pub entries: Vec<Entry>,
+    pub encoding: Encoding,
+    /// The last one of the channel so far.
+    pub mark: Mark,
+    /// The client's last checkpoint, before which no shape may join, with a handle that names its history.
+    pub cursor: Position,
+    #[serde(with = "handle::as_text")]
+    pub cursor_handle: Option<Handle>,
+    /// The longest that the channel may be silent.
+    pub heartbeat: Duration,
+    pub consent: Consent,
+}
+
+/// How a channel's frames are written.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Encoding {
+    WebSocket {
+        deflates: bool,
+    },
+    /// Server-sent events, which are compressed if the [`Mark`] says so.
+    Events,
+}
+
+/// An authorised shape of a channel.
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub id: ShapeId,
+    pub key: Key,
+    /// It is left out if the standby keeps it under this key.
+    pub warrant: Option<Warrant>,
+    pub start: Start,
+}
+
+/// Where the client of one of a channel's shapes is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Start {
+    pub offset: Offset,
+    pub witness: Option<Witness>,
+    #[serde(with = "handle::as_text")]
+    pub handle: Option<Handle>,
+    #[serde(with = "handle::as_text")]
+    pub expired_handle: Option<Handle>,
+    /// Whether it was a member at the client's last checkpoint, so that no checkpoint may pass it by.
+    pub is_member: bool,
+    /// Whether the client would rather refetch a window than be sent many more changes than it has rows.
+    pub refetches_window: bool,
+}

@@ -1,0 +1,63 @@
+//! The workers' end of one link. Its conversations end when it is dropped.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use parking_lot::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::line::{Line, Outbox};
+use super::messages::ConversationId;
+use super::orders::{Order, Up};
+
+/// The side with the socket reads nothing from a client that is blocked, which bounds this queue.
+pub type Orders = UnboundedReceiver<Order>;
+
+/// Starts a conversation's task on the worker that a hash picks.
+pub type Attend = Box<dyn Fn(u64, Line, Orders) -> AbortOnDropHandle<()> + Send + Sync>;
+
+pub struct Peer {
+    pub outbox: Arc<Outbox>,
+    attend: Attend,
+    conversations: Mutex<BTreeMap<ConversationId, Attended>>,
+}
+
+struct Attended {
+    line: Line,
+    orders: UnboundedSender<Order>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Peer {
+    pub fn new(attend: Attend) -> Peer {
+        Peer { outbox: Arc::default(), attend, conversations: Mutex::default() }
+    }
+
+    pub fn receive(&self, up: Up) {
+        let mut conversations = self.conversations.lock();
+        match up {
+            Up::Attach { id, hash } => {
+                let (line, (orders, received)) = (Line::new(id, self.outbox.clone()), mpsc::unbounded());
+                let _task = (self.attend)(hash, line.clone(), received);
+                conversations.insert(id, Attended { line, orders, _task });
+            }
+            // A conversation that has ended takes no more orders.
+            Up::Order(id, order) => _ = conversations.get(&id).map(|it| it.orders.unbounded_send(order)),
+            Up::Credit(id, bytes) => {
+                conversations.get(&id).into_iter().for_each(|it| it.line.give_credit(bytes))
+            }
+            Up::Detach(id) => _ = conversations.remove(&id),
+        }
+    }
+
+    pub fn conversations(&self) -> usize {
+        self.conversations.lock().len()
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.outbox.close();
+    }
+}

@@ -1,0 +1,253 @@
+//! Which serve node each of an edge's conversations is on.
+//!
+//! It is the one that scores highest for the conversation's hash, among the nodes that are in the best condition, and in
+//! the edge's zone if any is. So a zone's edges choose alike, a user's queries share their views, and a node that comes or
+//! goes moves only its own share.
+//!
+//! A conversation that lasts has a standby on the node that would get it next. It leaves a node that still works only for
+//! a standby that is ready, so a needless move delays nobody, and a new node is filled no faster than it can take.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use sv_model::{Position, SourceHistory};
+use sv_ports::NodeId;
+use tokio::time::Instant;
+
+use super::conversation::{Heard, Inbox, Link, Role};
+use super::messages::{Condition, Report};
+
+pub const TICK: Duration = Duration::from_millis(100);
+/// A node is behind if it has said nothing for this long, or has yet to reach where the others were then.
+pub const LAG: Duration = Duration::from_millis(1200);
+/// A conversation gets a standby once it has lasted this long, so one that is soon over costs none.
+const STANDBY_DELAY: Duration = Duration::from_secs(1);
+/// How many standbys a node may be making ready at once.
+const MOST_WARMING: usize = 256;
+/// Conversations move between nodes that both work only once no node's condition has changed for this long, and then
+/// only so many in a tick.
+const CALM: Duration = Duration::from_secs(3);
+const CALM_MOVES: usize = 128;
+/// Those of a node that is behind wait only this long for a standby that is on time, and all move within as long again.
+/// With [`LAG`], that must stay under the 5 s that a slow node may cost.
+const RESCUE: Duration = Duration::from_millis(1500);
+
+/// What the health checks of an edge's serve nodes say.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Supply {
+    /// Some node passes.
+    Sound,
+    /// Every node fails, and none for its load.
+    Failed,
+    Uncertain,
+}
+
+/// What an edge knows of one serve node.
+pub struct ServeNode {
+    pub link: Arc<Link>,
+    pub heard: Instant,
+    report: Report,
+    is_near: bool,
+    /// When its frontier last advanced, and when the verdict of its health check last changed.
+    advanced: Instant,
+    judged: Instant,
+    /// Its condition in the edge's eyes.
+    condition: Condition,
+}
+
+impl ServeNode {
+    pub fn new(link: Arc<Link>, report: Report, is_near: bool) -> ServeNode {
+        let now = Instant::now();
+        ServeNode {
+            link,
+            report,
+            is_near,
+            heard: now,
+            advanced: now,
+            judged: now,
+            condition: Condition::Stuck,
+        }
+    }
+
+    pub fn take_report(&mut self, report: Report) {
+        let former = std::mem::replace(&mut self.report, report);
+        if former.frontier != report.frontier {
+            self.advanced = Instant::now();
+        }
+        if former.is_failing != report.is_failing {
+            self.judged = Instant::now();
+        }
+    }
+
+    /// The verdict of the node's health check, unless its condition says more. A fault that all nodes share reaches them at
+    /// slightly different times, so a verdict counts only once it has lasted.
+    fn is_healthy(&self) -> Option<bool> {
+        (self.report.condition == Condition::Fit && self.judged.elapsed() > LAG)
+            .then_some(!self.report.is_failing)
+    }
+}
+
+#[derive(Default)]
+pub struct Placement {
+    pub nodes: BTreeMap<NodeId, ServeNode>,
+    /// The latest of which any node has told the edge.
+    pub history: SourceHistory,
+    pub has_standbys: bool,
+    /// The nodes that are in the best condition, and when that last changed.
+    best: Vec<NodeId>,
+    changed: Option<Instant>,
+    /// Those that may keep their conversations for now. Emptying a busy node at once would only overload the next.
+    usable: Vec<NodeId>,
+    /// The furthest frontier at recent moments.
+    frontiers: VecDeque<(Instant, SourceHistory, Position)>,
+    /// The conversations that may be on the wrong node or lack their standby, each with when it is next looked at.
+    unsettled: VecDeque<(Instant, Weak<Inbox>)>,
+}
+
+impl Placement {
+    /// The first choice for the hash, apart from one node.
+    pub fn next_for(&self, hash: u64, except: Option<NodeId>) -> Option<&ServeNode> {
+        let others =
+            self.best.iter().filter(|node| Some(**node) != except).filter_map(|node| self.nodes.get(node));
+        others.max_by_key(|it| (it.is_near, it.link.node.score(hash)))
+    }
+
+    pub fn is_usable(&self, link: &Link) -> bool {
+        self.usable.contains(&link.node) && !link.is_closed()
+    }
+
+    pub fn hears_log(&self) -> bool {
+        self.best.iter().any(|node| self.nodes.get(node).is_some_and(|it| it.report.hears_log))
+    }
+
+    pub fn frontier(&self) -> Position {
+        let reports = self.nodes.values().map(|it| it.report).filter(|it| it.history == self.history);
+        reports.map(|it| it.frontier).max().unwrap_or_default()
+    }
+
+    pub fn supply(&self) -> Supply {
+        let verdicts = || self.nodes.values().map(ServeNode::is_healthy);
+        match (verdicts().min().flatten(), verdicts().max().flatten()) {
+            (_, Some(true)) => Supply::Sound,
+            (Some(false), _) => Supply::Failed,
+            _ => Supply::Uncertain,
+        }
+    }
+
+    /// Has a conversation that has just become lasting looked at in due course.
+    pub fn watch(&mut self, inbox: &Arc<Inbox>) {
+        self.unsettled.push_back((Instant::now() + STANDBY_DELAY, Arc::downgrade(inbox)));
+    }
+
+    /// Where the furthest node was [`LAG`] ago.
+    fn due(&mut self, now: Instant) -> Position {
+        self.frontiers.push_back((now, self.history, self.frontier()));
+        let is_old = |(then, ..): &(Instant, _, _)| now - *then >= LAG;
+        while self.frontiers.get(1).is_some_and(is_old) {
+            self.frontiers.pop_front();
+        }
+        let oldest = self.frontiers.front().filter(|it| is_old(it));
+        oldest.filter(|(_, history, _)| *history == self.history).map_or(Position::default(), |it| it.2)
+    }
+
+    pub fn judge_nodes(&mut self) {
+        let (now, history) = (Instant::now(), self.history);
+        let due = self.due(now);
+        let is_late = |it: &ServeNode| {
+            due > Position::default() && (it.report.frontier < due || it.report.history != history)
+        };
+        // An overloaded node holds the log for seconds at a time. All its work at once would bring down the next node too.
+        let is_any_fit = self.nodes.values().any(|it| it.report.condition == Condition::Fit && !is_late(it));
+        let is_any_healthy = self.supply() == Supply::Sound;
+        for node in self.nodes.values_mut() {
+            let has_stopped = node.report.condition != Condition::Busy && now - node.advanced > LAG;
+            node.condition = node.report.condition.max(match is_late(node) {
+                _ if is_any_healthy && node.is_healthy() == Some(false) => Condition::Stuck,
+                is_late if now - node.heard > LAG || is_late && is_any_fit && has_stopped => Condition::Stuck,
+                true => Condition::Busy,
+                false => Condition::Fit,
+            });
+        }
+        let least = self.nodes.values().map(|it| it.condition).min();
+        let within = |most| {
+            Vec::from_iter(self.nodes.values().filter(|it| Some(it.condition) <= most).map(|it| it.link.node))
+        };
+        let (best, usable) = (within(least), within(least.max(Some(Condition::Busy))));
+        if (&best, &usable) == (&self.best, &self.usable) {
+            return;
+        }
+        (self.best, self.usable, self.changed) = (best, usable, Some(now));
+        self.unsettled.clear();
+        for ServeNode { link, condition, report, heard, .. } in self.nodes.values() {
+            // A node that is leaving finishes what it has begun, unless it has stopped too.
+            let is_lost = !self.usable.contains(&link.node)
+                && (*condition == Condition::Stuck || !report.hears_log || now - *heard > LAG);
+            for inbox in link.inboxes() {
+                match inbox.role() {
+                    _ if is_lost => inbox.tell(Heard::Leave { is_lost }),
+                    Role::Lasting(_) => self.unsettled.push_back((now, Arc::downgrade(&inbox))),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Takes each conversation that is due one step towards its place.
+    pub fn settle(&mut self) {
+        let now = Instant::now();
+        let has_waited = |time| self.changed.is_some_and(|at| now - at >= time);
+        let share = self.unsettled.len() as f32 * TICK.div_duration_f32(RESCUE);
+        let mut pace = Pace {
+            moves: if has_waited(CALM) { CALM_MOVES } else { 0 },
+            rescues: if has_waited(RESCUE) { CALM_MOVES.max(2 * share as usize) } else { 0 },
+            warming: self.nodes.iter().map(|(id, it)| (*id, it.link.warming.load(Relaxed))).collect(),
+        };
+        let mut unsettled = std::mem::take(&mut self.unsettled);
+        unsettled
+            .retain(|(due, inbox)| *due > now || inbox.upgrade().is_some_and(|it| self.step(&it, &mut pace)));
+        self.unsettled = unsettled;
+    }
+
+    /// Returns whether the conversation must be looked at again.
+    fn step(&self, inbox: &Inbox, pace: &mut Pace) -> bool {
+        let (Role::Lasting(standby), node) = (inbox.role(), inbox.link.node) else { return false };
+        if !self.is_usable(&inbox.link) {
+            inbox.tell(Heard::Leave { is_lost: false });
+            return true;
+        }
+        let is_placed = self.next_for(inbox.hash, None).is_none_or(|first| first.link.node == node);
+        let wanted = self.next_for(inbox.hash, Some(node)).filter(|_| self.has_standbys || !is_placed);
+        let standby = standby.filter(|it| !it.link.is_closed());
+        match (wanted, standby) {
+            (None, None) => return false,
+            // It is kept through a brief trouble of its node.
+            (None, Some(_)) if self.has_standbys => return false,
+            (None, Some(_)) => inbox.tell(Heard::Standby(None)),
+            (Some(wanted), Some(standby)) if standby.link.node == wanted.link.node => {
+                let moves = if self.best.contains(&node) { &mut pace.moves } else { &mut pace.rescues };
+                if !is_placed && *moves > 0 && matches!(standby.role(), Role::Standby { is_ready: true }) {
+                    *moves -= 1;
+                    inbox.tell(Heard::Leave { is_lost: false });
+                }
+                return !is_placed;
+            }
+            (Some(wanted), _) => {
+                let warming = pace.warming.entry(wanted.link.node).or_default();
+                if wanted.condition == Condition::Fit && *warming < MOST_WARMING {
+                    *warming += 1;
+                    inbox.tell(Heard::Standby(Some(wanted.link.clone())));
+                }
+            }
+        }
+        true
+    }
+}
+
+/// What one tick may still do.
+struct Pace {
+    moves: usize,
+    rescues: usize,
+    warming: BTreeMap<NodeId, usize>,
+}

@@ -1,0 +1,156 @@
+//! A serve node's side of its edges.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_stream::stream;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use sv_model::format;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::codec::{Encoder, News};
+use super::messages::{Condition, Edition, Report};
+use super::orders::{Order, Up};
+use super::peer::Peer;
+use super::placement::{LAG, TICK};
+use crate::workers::Workers;
+
+/// An edge takes a node for stuck once it has missed a few reports.
+const REPORT_INTERVAL: Duration = LAG.checked_div(4).unwrap();
+/// A node that is stopping waits this long at most for its edges to move their conversations, and stops waiting once
+/// none has moved for [`HANDOVER_PAUSE`].
+const HANDOVER_TIME: Duration = Duration::from_secs(30);
+const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
+
+pub struct Relay {
+    status: Arc<Status>,
+    peers: Mutex<BTreeMap<u64, Weak<Peer>>>,
+    next_link: AtomicU64,
+}
+
+struct Status {
+    workers: Arc<Workers>,
+    is_leaving: AtomicBool,
+}
+
+impl Status {
+    fn report(&self) -> Report {
+        let (workers, edition) = (&self.workers, self.workers.edition().unwrap_or_default());
+        let hears_log = workers.health().is_ok();
+        let condition = match workers.is_overloaded() {
+            _ if self.is_leaving.load(Relaxed) => Condition::Leaving,
+            true => Condition::Busy,
+            false if !hears_log => Condition::Stuck,
+            false => Condition::Fit,
+        };
+        let (history, frontier) = (edition.history(), workers.frontier());
+        Report { condition, hears_log, is_failing: workers.is_failing.load(Relaxed), history, frontier }
+    }
+}
+
+impl Relay {
+    /// `nonce` must be new at each start of the process, so that no call finds the link of another edge.
+    pub fn start(workers: Arc<Workers>, nonce: u64) -> Arc<Relay> {
+        let status = Arc::new(Status { workers, is_leaving: false.into() });
+        let relay = Arc::new(Relay { status, peers: Mutex::default(), next_link: nonce.into() });
+        let watched = Arc::downgrade(&relay);
+        tokio::spawn(async move {
+            while let Some(edges) = watched.upgrade().map(|relay| relay.peers().len()) {
+                metrics::gauge!("sharedview_edges").set(edges as f64);
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+        relay
+    }
+
+    fn peers(&self) -> Vec<Arc<Peer>> {
+        let mut peers = self.peers.lock();
+        peers.retain(|_, peer| peer.strong_count() > 0);
+        peers.values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Asks the edges to move to other nodes.
+    pub fn give_notice(&self) {
+        self.status.is_leaving.store(true, Relaxed);
+    }
+
+    /// The same, but returns only once they have moved, or seem to have nowhere to go.
+    pub async fn leave(&self) {
+        self.give_notice();
+        let count = || self.peers().iter().map(|peer| peer.conversations()).sum::<usize>();
+        let fewer_than = async |former| {
+            while count() >= former {
+                sleep(TICK).await;
+            }
+        };
+        let handover =
+            async { while count() > 0 && timeout(HANDOVER_PAUSE, fewer_than(count())).await.is_ok() {} };
+        _ = timeout(HANDOVER_TIME, handover).await;
+    }
+}
+
+#[async_trait]
+impl sv_ports::Relay for Relay {
+    fn follow(&self) -> BoxStream<'static, Bytes> {
+        let (status, peer) = (self.status.clone(), Arc::new(self.status.workers.peer()));
+        let mut link = Some(self.next_link.fetch_add(1, Relaxed));
+        self.peers.lock().extend(link.map(|number| (number, Arc::downgrade(&peer))));
+        let sent_bytes = metrics::counter!("sharedview_relayed_bytes_total");
+        let messages = stream! {
+            let (mut encoder, mut sent, mut report_due) = (Encoder::default(), None::<Edition>, Instant::now());
+            loop {
+                _ = timeout_at(report_due, peer.outbox.await_turn()).await;
+                let (turn, now) = (peer.outbox.take_turn(), Instant::now());
+                let report = (report_due <= now).then(|| status.report());
+                report_due = if report.is_some() { now + REPORT_INTERVAL } else { report_due };
+                // It is read last, so that the edge has each catalog before anything from under it.
+                let Some(edition) = status.workers.edition() else { break };
+                let edition = Some(edition).filter(|it| sent.as_ref().is_none_or(|sent| !it.precedes(sent)));
+                sent = edition.clone().or(sent);
+                let message = encoder.encode(News { link: link.take(), report, edition }, turn);
+                sent_bytes.increment(message.len() as u64);
+                yield message;
+            }
+        };
+        messages.boxed()
+    }
+
+    async fn receive(&self, request: Bytes) -> Bytes {
+        let (number, batch) = match format::decode::<(u64, Vec<Up>)>(&request) {
+            Ok(call) => call,
+            Err(error) => return error.to_string().into(),
+        };
+        let Some(peer) = self.peers.lock().get(&number).and_then(Weak::upgrade) else {
+            return "it has ended the link".into();
+        };
+        for mut up in batch {
+            if let Up::Order(_, order) = &mut up {
+                leave_judgement_to_edge(order);
+            }
+            peer.receive(up);
+        }
+        Bytes::new()
+    }
+}
+
+/// The edge decides whether a named shape is in force, since this node may have another file of shapes.
+fn leave_judgement_to_edge(order: &mut Order) {
+    let warrants = match order {
+        Order::Keep(_, warrant) | Order::Renew(_, warrant) => vec![&mut **warrant],
+        Order::Answer(question) => vec![&mut question.warrant],
+        Order::Open(start) => start.entries.iter_mut().flat_map(|it| &mut it.warrant).collect(),
+        Order::Add(entry) => entry.warrant.iter_mut().collect(),
+        Order::Forget(_) | Order::Drain | Order::Remove(_) | Order::End(..) => return,
+    };
+    warrants
+        .into_iter()
+        .flat_map(|it| &mut it.shape.name)
+        .for_each(|name| Arc::make_mut(name).is_relayed = true);
+}
