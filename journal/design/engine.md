@@ -96,8 +96,10 @@ So a screen never shows a task without its project. A channel stores nothing, an
 
 ## Edges
 
+This section and the next describe `4bf6f264`. [Thin edges](../thin-edges.md) have since replaced them.
+
 Feeds never look into the engine. They read [tails and a few published positions](../../crates/serve/src/tail_writer.rs), and leave [requests](../../crates/serve/src/requests.rs) in a queue. An [edge](../../docs/deployment.md#edges) is that half of a serve node in a process of its own.
-To the serve node, [an edge is one more reader](../../crates/serve/src/relay/session.rs) of each tail. Since any node computes the same stream, the edge can [have another node continue a tail](../../crates/serve/src/edge/placement.rs) without its clients noticing.
+To the serve node, an edge is one more reader of each tail. Since any node computes the same stream, the edge can have another node continue a tail without its clients noticing.
 
 ## How edges fail over
 

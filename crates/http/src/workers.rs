@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::stream;
 use sv_model::Position;
 use sv_ports::NodeId;
 use sv_serve::{Refusal, Serve};
@@ -17,6 +18,7 @@ use crate::config::Config;
 use crate::electric::answer::answer;
 use crate::electric::shapes::ShapesMemory;
 use crate::link::conversation::{Conversation, Link};
+use crate::link::delivery::deliver;
 use crate::link::line::Line;
 use crate::link::messages::{Edition, Signal};
 use crate::link::orders::Order;
@@ -107,14 +109,11 @@ fn local_link(peer: Peer) -> (Arc<Link>, AbortOnDropHandle<()>) {
     let outbox = peer.outbox.clone();
     let link = Link::new(NodeId(0), move |up| peer.receive(up));
     let delivering = link.clone();
-    let deliver = async move {
-        loop {
-            outbox.await_turn().await;
-            delivering.deliver(outbox.take_turn()).await;
-            tokio::task::consume_budget().await;
-        }
-    };
-    (link, AbortOnDropHandle::new(tokio::spawn(deliver)))
+    let turns = stream::unfold(outbox, |outbox| async {
+        outbox.await_turn().await;
+        Some((Ok(outbox.take_turn()), outbox))
+    });
+    (link, AbortOnDropHandle::new(tokio::spawn(async move { deliver(&delivering, turns).await })))
 }
 
 /// Runs one conversation. Each part is boxed, so that it takes memory only for the one that it is in.

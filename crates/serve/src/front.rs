@@ -4,8 +4,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -20,7 +19,7 @@ use crate::common::Common;
 use crate::forms::Forms;
 use crate::hearing::{self, Hearing};
 use crate::kept_shape::Dictionaries;
-use crate::lane::{Frontier, Lane};
+use crate::lane::Frontier;
 use crate::named_shapes::NamedShapes;
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
@@ -64,7 +63,6 @@ pub(crate) struct Front {
     /// Shares the time that narrowed queries take outside the engine.
     pub scheduler: Arc<Scheduler>,
     encoders: Arc<Semaphore>,
-    lanes: AtomicU64,
 }
 
 impl std::ops::Deref for Front {
@@ -96,7 +94,6 @@ impl Front {
             dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
-            lanes: AtomicU64::new(0),
         }
     }
 
@@ -107,14 +104,6 @@ impl Front {
             never = hearing::watch(&self.hearing, &*self.store, || self.wake_all_clients()) => never,
             never = self.hearing.after_each_return(|| self.catch_up_with_source()) => never,
         }
-    }
-
-    pub fn new_lane(&self, writer: &Arc<Frontier>) -> Arc<Lane> {
-        Arc::new(Lane::new(self.lanes.fetch_add(1, Relaxed), writer.clone()))
-    }
-
-    pub fn new_held_lane(&self, writer: &Arc<Frontier>) -> Arc<Lane> {
-        Arc::new(Lane::held(self.lanes.fetch_add(1, Relaxed), writer.clone()))
     }
 
     /// The node starts afresh from the log. Its subscriptions must have ended, so that none is given a witness of what

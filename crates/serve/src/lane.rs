@@ -34,20 +34,18 @@ impl Frontier {
 /// Some live subscriptions of one writer. It keeps up with the writer's frontier unless it is held back, so a batch
 /// costs nothing for the lanes that it does not concern.
 pub(crate) struct Lane {
-    /// No other lane of the process has the same.
-    pub number: u64,
     writer: Arc<Frontier>,
     held_at: Arc<Frontier>,
 }
 
 impl Lane {
-    pub fn new(number: u64, writer: Arc<Frontier>) -> Lane {
-        Lane { number, writer, held_at: Frontier(u64::MAX.into(), Mutex::default()).into() }
+    pub fn new(writer: Arc<Frontier>) -> Lane {
+        Lane { writer, held_at: Frontier(u64::MAX.into(), Mutex::default()).into() }
     }
 
     /// One that stays at the start of the log until it is held elsewhere, or released.
-    pub fn held(number: u64, writer: Arc<Frontier>) -> Lane {
-        Lane { number, writer, held_at: Arc::default() }
+    pub fn held(writer: Arc<Frontier>) -> Lane {
+        Lane { writer, held_at: Arc::default() }
     }
 
     /// The tail of each of its subscriptions has been given every event through this position.

@@ -296,7 +296,7 @@ impl State {
                 if !self.subscriptions.contains_key(subscription) => {}
             Effect::Live { subscription, since } => {
                 self.subscriptions[subscription].has_fallen_behind = false;
-                if let Some(lane) = self.frontiers.lane_of(&self.front, &self.engine, subscription) {
+                if let Some(lane) = self.frontiers.lane_of(&self.engine, subscription) {
                     self.tails.go_live(subscription, lane, since);
                 }
             }

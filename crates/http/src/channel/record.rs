@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use sv_model::{Position, ShapeName};
+use sv_model::{Position, ShapeName, planted};
 use sv_serve::{Handle, KeptShape, Refusal, ShapeId, WITHDRAWN};
 use tokio::time::Instant;
 
@@ -295,7 +295,8 @@ impl Record {
         let entry = |Recorded { id, key, resumption, .. }: &Recorded| {
             let resumption = resumption.as_ref()?;
             let mut start = resumption.start.clone();
-            if start.is_member && mark.position != Position::default() {
+            if start.is_member && mark.position != Position::default() && !planted!("handover-from-the-start")
+            {
                 (start.offset, start.witness) = (Offset::Through(mark.position), mark.witness);
             }
             let warrant = (!has_standby || !resumption.has_joined).then(|| resumption.warrant());

@@ -8,6 +8,7 @@ use futures::StreamExt;
 use hyper::StatusCode;
 use sv_model::Position;
 use sv_serve::{Refusal, WITHDRAWN};
+use tokio::time::Instant;
 
 use super::request::Mode;
 use crate::link::call::Call;
@@ -91,7 +92,7 @@ impl Exchange {
                         }
                         yield bytes;
                     }
-                    Ok(Heard::Head(head)) if head.status == StatusCode::OK => self.call.stay(),
+                    Ok(Heard::Head(head)) if head.status == StatusCode::OK => {}
                     Ok(Heard::End) => break,
                     // The client asks again, and the status of that request tells it what is wrong.
                     Ok(Heard::Head(_)) | Err(_) if self.can_go_on() => {
@@ -143,6 +144,10 @@ impl Exchange {
     async fn ask_again(&mut self) -> Result<(), Refusal> {
         self.call.hand_over().await?;
         let (mut question, mark) = (self.question.clone().ok_or(BROKEN_OFF)?, self.call.mark());
+        // A worker gives a request that has just expired time to answer, and cannot tell how long ago this one did.
+        if question.continuation.expiry.is_some_and(|expiry| expiry.0 <= Instant::now()) {
+            return Err(BROKEN_OFF);
+        }
         question.mark = self.has_begun.then_some(mark);
         if mark.position != Position::default() {
             (question.continuation.offset, question.continuation.witness) =

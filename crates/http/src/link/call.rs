@@ -92,7 +92,11 @@ impl Call {
         }
         next.0.tell(Heard::Review);
         next.set_mark(self.current.mark());
+        let was_lasting = matches!(self.current.0.role(), Role::Lasting(_));
         self.current = next;
+        if was_lasting {
+            self.stay();
+        }
         metrics::counter!("sharedview_edge_resumes_total").increment(1);
         Ok(has_standby)
     }

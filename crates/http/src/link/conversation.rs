@@ -13,13 +13,9 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::Mutex;
 use sv_ports::NodeId;
 
-use super::line::Turn;
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Write};
 use super::orders::{Order, Up};
 use crate::transport::outlet::Outlet;
-
-/// The link lets other tasks run after so many writes, which take about a millisecond.
-const WRITES_AT_ONCE: usize = 64;
 
 pub struct Link {
     pub node: NodeId,
@@ -118,23 +114,14 @@ impl Link {
         self.inboxes().iter().for_each(|inbox| inbox.tell(Heard::Leave { is_lost: true }));
     }
 
-    pub async fn deliver(&self, turn: Turn) {
-        let mut direct_writes = 0;
-        for (count, (id, down)) in (1..).zip(turn) {
-            let inbox = self.inboxes.lock().get(&id).cloned();
-            direct_writes += u64::from(inbox.is_some_and(|inbox| inbox.take(down)));
-            if count % WRITES_AT_ONCE == 0 {
-                tokio::task::yield_now().await;
-            }
-        }
-        if direct_writes > 0 {
-            metrics::counter!("sharedview_relayed_writes_total").increment(direct_writes);
-        }
+    /// Returns whether it has written to the socket.
+    pub fn deliver(&self, id: ConversationId, down: Down) -> bool {
+        let inbox = self.inboxes.lock().get(&id).cloned();
+        inbox.is_some_and(|inbox| inbox.take(down))
     }
 }
 
 impl Inbox {
-    /// Returns whether it has written to the socket.
     fn take(&self, down: Down) -> bool {
         let mut state = self.state.lock();
         let heard = match down {

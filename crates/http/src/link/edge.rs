@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use sv_model::{Catalog, Epoch, Position, format};
 use sv_ports::{Ingest, NodeId, Outage, Relays};
@@ -20,9 +20,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::codec::{Decoder, News};
 use super::conversation::{Heard, Link};
+use super::delivery::deliver;
 use super::line::Turn;
 use super::messages::Edition;
-use super::orders::Up;
+use super::orders::{Batch, Up};
 use super::placement::{Placement, ServeNode, TICK};
 
 const NO_NODE: Refusal = Refusal::Unavailable("no serve node is available");
@@ -98,17 +99,17 @@ impl Edge {
         let new = ServeNode::new(link.clone(), report, self.relays.is_near(node));
         self.placement.lock().nodes.insert(node, new);
         self.take_news(node, News { edition, ..News::default() });
-        let receive = async {
-            loop {
-                let (news, turn) = messages.next().await?;
+        let turns = stream::unfold(messages, |mut messages| async {
+            let turn = messages.next().await.map(|(news, turn)| {
                 self.take_news(node, news);
-                link.deliver(turn).await;
-            }
-        };
-        let Err(reason): Result<Infallible, String> = tokio::select! {
+                turn
+            });
+            Some((turn, messages))
+        });
+        let reason = tokio::select! {
             biased;
-            failure = self.send_orders(node, number, orders) => failure,
-            failure = receive => failure,
+            Err(reason) = self.send_orders(node, number, orders) => reason,
+            reason = deliver(&link, turns) => reason,
         };
         tracing::warn!(node = %format_args!("{:016x}", node.0), reason, "lost a serve node");
         metrics::counter!("sharedview_edge_links_lost_total").increment(1);
@@ -126,10 +127,10 @@ impl Edge {
         number: u64,
         orders: mpsc::UnboundedReceiver<Up>,
     ) -> Result<Infallible, String> {
-        let mut batches = orders.ready_chunks(CALL_MESSAGES);
+        let (mut batches, began) = (orders.ready_chunks(CALL_MESSAGES), Instant::now());
         loop {
-            let batch = batches.next().await.expect("the link has the sender");
-            let request = format::encode(&(number, batch)).into();
+            let messages = batches.next().await.expect("the link has the sender");
+            let request = format::encode(&Batch { link: number, age: began.elapsed(), messages }).into();
             let refusal = self.relays.send(node, request).await.map_err(|outage| outage.to_string())?;
             if !refusal.is_empty() {
                 return Err(String::from_utf8_lossy(&refusal).into());

@@ -23,6 +23,8 @@ use super::messages::{CREDIT_BYTES, ConversationId, Down, Signal, Write};
 const SMALL_BYTES: usize = 8 << 10;
 /// A turn takes large writes until it has this much of them.
 const TURN_BYTES: usize = 256 << 10;
+/// It has at most this many small ones, so that an edge goes on hearing from the node while it writes them.
+const TURN_WRITES: usize = 4096;
 /// A turn costs both ends about as much as a write to a socket. So after one, small writes gather for this long.
 const TURN_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -36,7 +38,7 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct Queues {
-    small: Turn,
+    small: VecDeque<(ConversationId, Down)>,
     /// The large writes, and whatever follows one in its conversation.
     large: VecDeque<(Line, Down)>,
     last_turn: Option<Instant>,
@@ -63,7 +65,11 @@ impl Outbox {
 
     pub fn take_turn(&self) -> Turn {
         let mut queues = self.queues.lock();
-        let (mut turn, mut bytes) = (std::mem::take(&mut queues.small), 0);
+        if queues.small.len() > TURN_WRITES {
+            queues.last_turn = None;
+            return queues.small.drain(..TURN_WRITES).collect();
+        }
+        let (mut turn, mut bytes) = (Vec::from(std::mem::take(&mut queues.small)), 0);
         while bytes < TURN_BYTES
             && let Some((Line(line), down)) = queues.large.pop_front()
         {
@@ -152,11 +158,31 @@ impl Line {
             waiting.fetch_add(1, SeqCst);
             queues.large.push_back((self.clone(), down));
         } else {
-            queues.small.push((*id, down));
+            queues.small.push_back((*id, down));
         }
         drop(queues);
         if was_empty {
             outbox.has_news.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_write_overtakes_large_ones_except_those_of_its_own_conversation() {
+        let outbox = Arc::<Outbox>::default();
+        let lines = Vec::from_iter((0..101).map(|id| Line::new(id, outbox.clone())));
+        let write = |id: usize, bytes| {
+            lines[id].write_now(Write { bytes: vec![0; bytes].into(), ..Write::default() })
+        };
+        assert!((0..100).all(|id| !write(id, 32 << 10)) && !write(99, 10) && write(100, 10));
+        let turns =
+            Vec::from_iter(std::iter::repeat_with(|| outbox.take_turn()).take_while(|it| !it.is_empty()));
+        assert!(turns.iter().all(|turn| turn.len() <= 9) && lines.iter().all(Line::has_room));
+        let order = turns.iter().flatten().map(|(id, down)| (*id, length(down)));
+        assert!(order.eq([(100, 10)].into_iter().chain((0..100).map(|id| (id, 32 << 10))).chain([(99, 10)])));
     }
 }

@@ -5,16 +5,18 @@
 //! edge and a serve node by the `codec`.
 //!
 //! ```text
-//!  call ─► conversation ──── orders, credit ────► peer ─► a task on a worker
-//!             ▲                                                │
-//!  sockets ◄──┴───────────── one turn of writes ◄── outbox ◄───┘ line
-//!
-//!  edge, placement                                relay
+//!  call ──► conversation ───── orders, credit ────► peer ──► a task on a worker
+//!                ▲                                                  │
+//!  sockets ◄── delivery ◄───── turns of writes ──── outbox ◄────── line
 //! ```
+//!
+//! An `edge` has a link to the `relay` of each serve node, and its `placement` moves calls between them, by way of a
+//! `standby`.
 
 pub mod call;
 mod codec;
 pub mod conversation;
+pub mod delivery;
 pub mod edge;
 pub mod line;
 pub mod messages;

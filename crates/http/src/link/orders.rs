@@ -16,6 +16,15 @@ use crate::electric::request::Continuation;
 use crate::stream::handle;
 use crate::stream::offset::Offset;
 
+/// One call from an edge to a serve node.
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    pub link: u64,
+    /// The link's age when the edge encoded this, from which the node can tell how long it has been on its way.
+    pub age: Duration,
+    pub messages: Vec<Up>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Up {
     /// Begins a conversation, on the worker that the hash picks.

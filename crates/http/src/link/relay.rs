@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::codec::{Encoder, News};
 use super::messages::{Condition, Edition, Report};
-use super::orders::{Order, Up};
+use super::orders::{Batch, Order, Up};
 use super::peer::Peer;
 use super::placement::{LAG, TICK};
+use crate::access::warrant::Warrant;
 use crate::workers::Workers;
 
 /// An edge takes a node for stuck once it has missed a few reports.
@@ -31,8 +32,13 @@ const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Relay {
     status: Arc<Status>,
-    peers: Mutex<BTreeMap<u64, Weak<Peer>>>,
+    edges: Mutex<BTreeMap<u64, Weak<Edge>>>,
     next_link: AtomicU64,
+}
+
+struct Edge {
+    peer: Peer,
+    transit: Mutex<Transit>,
 }
 
 struct Status {
@@ -59,10 +65,10 @@ impl Relay {
     /// `nonce` must be new at each start of the process, so that no call finds the link of another edge.
     pub fn start(workers: Arc<Workers>, nonce: u64) -> Arc<Relay> {
         let status = Arc::new(Status { workers, is_leaving: false.into() });
-        let relay = Arc::new(Relay { status, peers: Mutex::default(), next_link: nonce.into() });
+        let relay = Arc::new(Relay { status, edges: Mutex::default(), next_link: nonce.into() });
         let watched = Arc::downgrade(&relay);
         tokio::spawn(async move {
-            while let Some(edges) = watched.upgrade().map(|relay| relay.peers().len()) {
+            while let Some(edges) = watched.upgrade().map(|relay| relay.edges().len()) {
                 metrics::gauge!("sharedview_edges").set(edges as f64);
                 sleep(Duration::from_secs(1)).await;
             }
@@ -70,10 +76,10 @@ impl Relay {
         relay
     }
 
-    fn peers(&self) -> Vec<Arc<Peer>> {
-        let mut peers = self.peers.lock();
-        peers.retain(|_, peer| peer.strong_count() > 0);
-        peers.values().filter_map(Weak::upgrade).collect()
+    fn edges(&self) -> Vec<Arc<Edge>> {
+        let mut edges = self.edges.lock();
+        edges.retain(|_, edge| edge.strong_count() > 0);
+        edges.values().filter_map(Weak::upgrade).collect()
     }
 
     /// Asks the edges to move to other nodes.
@@ -84,7 +90,7 @@ impl Relay {
     /// The same, but returns only once they have moved, or seem to have nowhere to go.
     pub async fn leave(&self) {
         self.give_notice();
-        let count = || self.peers().iter().map(|peer| peer.conversations()).sum::<usize>();
+        let count = || self.edges().iter().map(|edge| edge.peer.conversations()).sum::<usize>();
         let fewer_than = async |former| {
             while count() >= former {
                 sleep(TICK).await;
@@ -99,15 +105,17 @@ impl Relay {
 #[async_trait]
 impl sv_ports::Relay for Relay {
     fn follow(&self) -> BoxStream<'static, Bytes> {
-        let (status, peer) = (self.status.clone(), Arc::new(self.status.workers.peer()));
+        let (status, transit) =
+            (self.status.clone(), Mutex::new(Transit { latest: (Duration::ZERO, Instant::now()) }));
+        let edge = Arc::new(Edge { peer: status.workers.peer(), transit });
         let mut link = Some(self.next_link.fetch_add(1, Relaxed));
-        self.peers.lock().extend(link.map(|number| (number, Arc::downgrade(&peer))));
+        self.edges.lock().extend(link.map(|number| (number, Arc::downgrade(&edge))));
         let sent_bytes = metrics::counter!("sharedview_relayed_bytes_total");
         let messages = stream! {
             let (mut encoder, mut sent, mut report_due) = (Encoder::default(), None::<Edition>, Instant::now());
             loop {
-                _ = timeout_at(report_due, peer.outbox.await_turn()).await;
-                let (turn, now) = (peer.outbox.take_turn(), Instant::now());
+                _ = timeout_at(report_due, edge.peer.outbox.await_turn()).await;
+                let (turn, now) = (edge.peer.outbox.take_turn(), Instant::now());
                 let report = (report_due <= now).then(|| status.report());
                 report_due = if report.is_some() { now + REPORT_INTERVAL } else { report_due };
                 // It is read last, so that the edge has each catalog before anything from under it.
@@ -123,34 +131,68 @@ impl sv_ports::Relay for Relay {
     }
 
     async fn receive(&self, request: Bytes) -> Bytes {
-        let (number, batch) = match format::decode::<(u64, Vec<Up>)>(&request) {
-            Ok(call) => call,
+        let Batch { link, age, messages } = match format::decode(&request) {
+            Ok(batch) => batch,
             Err(error) => return error.to_string().into(),
         };
-        let Some(peer) = self.peers.lock().get(&number).and_then(Weak::upgrade) else {
+        let Some(edge) = self.edges.lock().get(&link).and_then(Weak::upgrade) else {
             return "it has ended the link".into();
         };
-        for mut up in batch {
+        let delay = edge.transit.lock().delay(age);
+        for mut up in messages {
             if let Up::Order(_, order) = &mut up {
-                leave_judgement_to_edge(order);
+                adopt(order, delay);
             }
-            peer.receive(up);
+            edge.peer.receive(up);
         }
         Bytes::new()
     }
 }
 
-/// The edge decides whether a named shape is in force, since this node may have another file of shapes.
-fn leave_judgement_to_edge(order: &mut Order) {
-    let warrants = match order {
-        Order::Keep(_, warrant) | Order::Renew(_, warrant) => vec![&mut **warrant],
-        Order::Answer(question) => vec![&mut question.warrant],
-        Order::Open(start) => start.entries.iter_mut().flat_map(|it| &mut it.warrant).collect(),
-        Order::Add(entry) => entry.warrant.iter_mut().collect(),
-        Order::Forget(_) | Order::Drain | Order::Remove(_) | Order::End(..) => return,
+/// Finds out how long an edge's calls have been held up, without comparing the two clocks.
+struct Transit {
+    /// The edge's clock at the latest call, and what this node's would have said if that had not been held up.
+    latest: (Duration, Instant),
+}
+
+impl Transit {
+    fn delay(&mut self, age: Duration) -> Duration {
+        let (former_age, former_time) = self.latest;
+        // The two clocks' rates differ by far less than this.
+        let passed = age.saturating_sub(former_age).mul_f64(1.001);
+        self.latest = (age, Instant::now().min(former_time + passed));
+        self.latest.1.elapsed()
+    }
+}
+
+/// Prepares an edge's order for a worker. A token's time has run while the order was on its way. And the edge decides
+/// whether a named shape is in force, since this node may have another file of shapes.
+fn adopt(order: &mut Order, delay: Duration) {
+    let bring_forward = |at: &mut Instant| *at = at.checked_sub(delay).unwrap_or(*at);
+    let adopt_warrant = |Warrant { shape, bearer, .. }: &mut Warrant| {
+        shape.name.iter_mut().for_each(|name| Arc::make_mut(name).is_relayed = true);
+        bearer.iter_mut().for_each(|bearer| bring_forward(&mut bearer.expiry));
     };
-    warrants
-        .into_iter()
-        .flat_map(|it| &mut it.shape.name)
-        .for_each(|name| Arc::make_mut(name).is_relayed = true);
+    match order {
+        Order::Keep(_, warrant) | Order::Renew(_, warrant) => adopt_warrant(warrant),
+        Order::Answer(question) => {
+            adopt_warrant(&mut question.warrant);
+            question.continuation.expiry.iter_mut().for_each(|expiry| bring_forward(&mut expiry.0));
+        }
+        Order::Open(start) => start.entries.iter_mut().flat_map(|it| &mut it.warrant).for_each(adopt_warrant),
+        Order::Add(entry) => entry.warrant.iter_mut().for_each(adopt_warrant),
+        Order::Forget(_) | Order::Drain | Order::Remove(_) | Order::End(..) => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_was_held_up_is_told_from_a_clock_that_drifts() {
+    let (mut transit, hour) =
+        (Transit { latest: (Duration::ZERO, Instant::now()) }, Duration::from_secs(3600));
+    for hours in 1..100 {
+        sleep(hour + Duration::from_secs(1)).await;
+        assert_eq!(transit.delay(hours * hour), Duration::ZERO);
+    }
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(transit.delay(99 * hour), Duration::from_secs(5));
 }

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use slotmap::SecondaryMap;
 use sv_engine::{Engine, PlanId, SubscriptionId};
 
-use crate::front::Front;
 use crate::lane::{Frontier, Lane};
 use crate::tail_writer::TailWriter;
 
@@ -24,13 +23,14 @@ pub(super) struct Frontiers {
 
 impl Frontiers {
     /// The lane for a subscription that has just gone live.
-    pub fn lane_of(&mut self, front: &Front, engine: &Engine, id: SubscriptionId) -> Option<Arc<Lane>> {
-        let lane = self.lanes.entry(engine.plan_of(id)?)?.or_insert_with(|| front.new_lane(&self.frontier));
+    pub fn lane_of(&mut self, engine: &Engine, id: SubscriptionId) -> Option<Arc<Lane>> {
+        let lane =
+            self.lanes.entry(engine.plan_of(id)?)?.or_insert_with(|| Lane::new(self.frontier.clone()).into());
         if !engine.is_opening(id) {
             return Some(lane.clone());
         }
         self.opening.push((id, lane.clone()));
-        Some(self.apart.get_or_insert_with(|| front.new_held_lane(&self.frontier)).clone())
+        Some(self.apart.get_or_insert_with(|| Lane::held(self.frontier.clone()).into()).clone())
     }
 
     /// Those that hold no lane back, however late they are.

@@ -1,6 +1,7 @@
 mod aggregates;
 mod cached_groups;
 mod channels;
+mod edges;
 mod incarnations;
 mod narrowed;
 mod omissions;

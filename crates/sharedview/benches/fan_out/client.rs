@@ -34,6 +34,7 @@ pub struct Target {
     pub port: u16,
     pub tls: Option<TlsConnector>,
     pub syncs_first: bool,
+    pub shapes: u32,
 }
 
 pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -70,8 +71,14 @@ pub async fn follow(target: Target, subscription: u32, arrived: Arc<Semaphore>) 
     let (handle, mut offset) = (header(&first, "electric-handle")?, header(&first, "electric-offset")?);
     let live = format!("{url}&handle={handle}&live=true");
     let events = format!("{live}&offset={offset}&live_sse=true");
-    let open =
-        json!({ "type": "open", "shapes": [{ "id": 0, "url": url, "handle": handle, "offset": offset }] });
+    let mut shapes = vec![json!({ "id": 0, "url": url, "handle": handle, "offset": offset })];
+    for id in 1..target.shapes {
+        let url = url.replace("params[1]=1", &format!("params[1]=-{id}"));
+        let first = get(&mut socket, &format!("{url}&offset=now")).await?;
+        let [handle, offset] = ["electric-handle", "electric-offset"].map(|name| header(&first, name));
+        shapes.push(json!({ "id": id, "url": url, "handle": handle?, "offset": offset? }));
+    }
+    let open = json!({ "type": "open", "shapes": shapes });
     match target.interface {
         Interface::LongPoll => loop {
             arrived.add_permits(1);

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
-use sv_testbed::{Engine, EngineOptions, Postgres, cpu_seconds, eventually, resident_bytes};
+use sv_testbed::{Cluster, Engine, EngineOptions, Postgres, cpu_seconds, eventually, resident_bytes};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
@@ -38,8 +38,14 @@ struct Load {
     subscriptions: u32,
     #[arg(long, default_value_t = 100)]
     rounds: u32,
+    /// How many queries each channel has. Only the first of them changes.
+    #[arg(long, default_value_t = 1)]
+    shapes: u32,
     #[arg(long)]
     tls: bool,
+    /// Put an edge in front of the engine. The figures are then the edge's, and in brackets those of the node behind it.
+    #[arg(long)]
+    edge: bool,
     /// Each client first takes a sync of 250 KB on the same connection.
     #[arg(long)]
     sync_first: bool,
@@ -83,8 +89,9 @@ async fn baseline(interface: Interface, load: &Load) -> Result<()> {
     let mut port = [0; 2];
     server.stdout.take().context("no output")?.read_exact(&mut port)?;
     let mut trigger = server.stdin.take().context("no input")?;
-    let target = Target { interface, port: u16::from_be_bytes(port), tls: None, syncs_first: false };
-    measure(target, server.id(), load, async || Ok(trigger.write_all(b"\n")?)).await?;
+    let target =
+        Target { interface, port: u16::from_be_bytes(port), tls: None, syncs_first: false, shapes: 1 };
+    measure(target, &[server.id()], load, async || Ok(trigger.write_all(b"\n")?)).await?;
     server.kill()?;
     Ok(server.wait().map(drop)?)
 }
@@ -97,17 +104,23 @@ async fn engine(interface: Interface, load: &Load) -> Result<()> {
     database.batch_execute(table).await?;
     let options = EngineOptions { arguments: load.flags.clone(), ..EngineOptions::default() };
     let options = options.flag("--heartbeat", "1h").flag("--channel-heartbeat", "1h");
-    let mut engine = Engine::start_with(options.flag("--database-url", postgres.url())).await?;
+    let mut engine = match load.edge {
+        true => Cluster::start_edge(&postgres.url(), options).await?,
+        false => Engine::start_with(options.flag("--database-url", postgres.url())).await?,
+    };
     let folder = tempfile::tempdir()?;
     let tls = load.tls.then(|| restart_with_tls(&mut engine, folder.path())).transpose()?;
-    let target = Target { interface, port: engine.port(), tls, syncs_first: load.sync_first };
+    let target =
+        Target { interface, port: engine.port(), tls, syncs_first: load.sync_first, shapes: load.shapes };
     let answers = async || {
         client::get(&mut target.connect().await?, "/v1/shape?table=tasks&where=id=0&offset=now").await
     };
     eventually("the engine", PATIENCE, answers).await?;
     let change =
         async || Ok(database.batch_execute("UPDATE tasks SET version = version + 1 WHERE id = 1").await?);
-    measure(target, engine.pid().context("it has stopped")?, load, change).await
+    let behind = engine.behind.iter().map(|cluster| cluster.serve[0].pid());
+    let pids: Option<Vec<_>> = [engine.pid()].into_iter().chain(behind).collect();
+    measure(target, &pids.context("it has stopped")?, load, change).await
 }
 
 fn restart_with_tls(engine: &mut Engine, folder: &Path) -> Result<TlsConnector> {
@@ -127,11 +140,18 @@ fn restart_with_tls(engine: &mut Engine, folder: &Path) -> Result<TlsConnector> 
 
 async fn measure(
     target: Target,
-    pid: u32,
+    pids: &[u32],
     load: &Load,
     mut send: impl AsyncFnMut() -> Result<()>,
 ) -> Result<()> {
-    let empty = resident_bytes(pid)?;
+    let read = |gauge: fn(u32) -> Result<f64>| pids.iter().copied().map(gauge).collect::<Result<Vec<_>>>();
+    let growth = |before: Vec<f64>, after: Vec<f64>, unit: f64| {
+        let mut each =
+            before.iter().zip(after).map(|(before, after)| (after - before) / unit / f64::from(load.clients));
+        let first = format!("{:.1}", each.next().unwrap_or_default());
+        each.fold(first, |text, behind| format!("{text} ({behind:.1})"))
+    };
+    let empty = read(resident_bytes)?;
     let (arrived, mut clients) = (Arc::new(Semaphore::new(0)), JoinSet::new());
     let all_arrive = async |count| {
         tokio::time::timeout(PATIENCE, arrived.acquire_many(count)).await??.forget();
@@ -145,16 +165,16 @@ async fn measure(
         }
     }
     all_arrive(load.clients.min(32)).await?;
-    let (before, began) = (cpu_seconds(pid)?, std::time::Instant::now());
+    let (before, began) = (read(cpu_seconds)?, std::time::Instant::now());
     for _ in 0..load.rounds {
         send().await?;
         all_arrive(load.clients).await?;
     }
-    let each = (cpu_seconds(pid)? - before) / f64::from(load.clients) / f64::from(load.rounds);
+    let each = growth(before, read(cpu_seconds)?, f64::from(load.rounds) / 1e6);
     let round = (began.elapsed() / load.rounds).as_secs_f64();
     tokio::time::sleep(Duration::from_secs(if load.sync_first { 3 } else { 0 })).await;
-    let memory = (resident_bytes(pid)? - empty) / 1024.0 / f64::from(load.clients);
-    println!("| {:?} | {memory:.1} | {:.2} | {:.1} |", target.interface, each * 1e6, round * 1e3);
+    let memory = growth(empty, read(resident_bytes)?, 1024.0);
+    println!("| {:?} | {memory} | {each} | {:.1} |", target.interface, round * 1e3);
     clients.shutdown().await;
     Ok(())
 }

@@ -54,7 +54,7 @@ pub struct Engine {
     port: u16,
     scratch: Scratch,
     /// The other nodes, if it is an edge that stands in for a single process. Their metrics count as its own.
-    pub(crate) behind: Option<Box<crate::Cluster>>,
+    pub behind: Option<Box<crate::Cluster>>,
 }
 
 impl Engine {

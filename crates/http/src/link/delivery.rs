@@ -1,0 +1,106 @@
+//! The loop that writes a link's turns to the sockets.
+//!
+//! A change for tens of thousands of clients takes most of a second to write. Such a *crowd* is set aside, and is written
+//! a slice at a time between the later turns, so that changes for a few clients overtake it. No conversation's own
+//! messages are reordered. See `journal/crowds.md`.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+
+use foldhash::HashMap;
+use futures::{FutureExt, Stream, StreamExt};
+use tokio::task::yield_now;
+
+use super::conversation::Link;
+use super::line::Turn;
+use super::messages::{ConversationId, Down};
+
+/// So many writes take about a millisecond. More of the same bytes in one turn are a crowd.
+const SLICE: usize = 64;
+/// No turn is read while this many messages are set aside.
+const MOST_SET_ASIDE: usize = 1 << 16;
+
+#[derive(Default)]
+struct SetAside {
+    messages: VecDeque<(ConversationId, Down)>,
+    counts: HashMap<ConversationId, u32>,
+}
+
+/// Returns the error with which the turns end.
+pub async fn deliver<E>(link: &Link, turns: impl Stream<Item = Result<Turn, E>>) -> E {
+    let (mut turns, mut aside) = (pin!(turns), SetAside::default());
+    let direct_writes = metrics::counter!("sharedview_relayed_writes_total");
+    loop {
+        let next = match aside.messages.len() {
+            0 => Some(turns.next().await),
+            1..MOST_SET_ASIDE => turns.next().now_or_never(),
+            _ => None,
+        };
+        let mut due = match next.map(|it| it.expect("only an error ends the turns")).transpose() {
+            Ok(turn) => aside.sift(turn.unwrap_or_default()),
+            Err(error) => return error,
+        };
+        // A crowd has at least half of the time.
+        aside.take(due.len().max(SLICE), &mut due);
+        let mut due = due.into_iter();
+        while due.len() > 0 {
+            let writes = due.by_ref().take(SLICE).map(|(id, down)| u64::from(link.deliver(id, down))).sum();
+            direct_writes.increment(writes);
+            if due.len() > 0 || !aside.messages.is_empty() {
+                yield_now().await;
+            }
+        }
+        tokio::task::consume_budget().await;
+    }
+}
+
+impl SetAside {
+    /// Returns the messages that go at once.
+    fn sift(&mut self, mut turn: Turn) -> Turn {
+        if turn.len() <= SLICE && self.messages.is_empty() {
+            return turn;
+        }
+        let mut copies = HashMap::<_, usize>::default();
+        let must_wait = |(id, down): &mut (ConversationId, Down)| {
+            let is_crowd = matches!(down, Down::Write(write)
+                if *copies.entry(write.bytes.as_ptr().addr()).and_modify(|it| *it += 1).or_insert(1) > SLICE);
+            (is_crowd || self.counts.contains_key(id))
+                .then(|| *self.counts.entry(*id).or_default() += 1)
+                .is_some()
+        };
+        self.messages.extend(turn.extract_if(.., must_wait));
+        turn
+    }
+
+    fn take(&mut self, most: usize, into: &mut Turn) {
+        for (id, down) in self.messages.drain(..most.min(self.messages.len())) {
+            if self.counts.get_mut(&id).map(|count| std::mem::replace(count, *count - 1)) == Some(1) {
+                self.counts.remove(&id);
+            }
+            into.push((id, down));
+        }
+        if self.messages.is_empty() && self.messages.capacity() > 0 {
+            *self = SetAside::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::link::messages::Write;
+
+    #[test]
+    fn a_change_overtakes_a_crowd_unless_its_client_is_in_that() {
+        let write = |id, bytes: &Bytes| (id, Down::Write(Write { bytes: bytes.clone(), ..Write::default() }));
+        let (mut aside, [common, own]) = (SetAside::default(), ["common", "own"].map(Bytes::from));
+        let mut order =
+            aside.sift((0..1000).map(|id| write(id, &common)).chain([write(2000, &own)]).collect());
+        order.extend(aside.sift(vec![write(3, &own), write(500, &own), write(2001, &own)]));
+        aside.take(usize::MAX, &mut order);
+        let expected = (0..64).chain([2000, 3, 2001]).chain(64..1000).chain([500]);
+        assert!(order.iter().map(|(id, _)| *id).eq(expected) && aside.counts.is_empty());
+    }
+}
