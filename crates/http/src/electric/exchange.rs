@@ -3,12 +3,14 @@
 //! On an edge, a request that has had no answer is simply asked again of another node. An event stream goes on there from
 //! its last `up-to-date`, unless it has been sent anything since.
 
+use std::time::Duration;
+
 use async_stream::try_stream;
 use futures::StreamExt;
 use hyper::StatusCode;
 use sv_model::Position;
 use sv_serve::{Refusal, WITHDRAWN};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::request::Mode;
 use crate::link::call::Call;
@@ -24,6 +26,9 @@ use crate::transport::response::{HANDLE, Response};
 use crate::upstream::Upstream;
 
 const BROKEN_OFF: Refusal = Refusal::Unavailable("the response has been broken off");
+/// The next node may have just started, or be taking many clients at once. The pauses double up to the longest.
+const RETRIES: u8 = 5;
+const LONGEST_PAUSE: Duration = Duration::from_millis(1600);
 
 pub struct Exchange {
     call: Call,
@@ -34,6 +39,8 @@ pub struct Exchange {
     is_events: bool,
     /// Whether the client has been sent the response's head.
     has_begun: bool,
+    /// How often it may still ask again, if a node to which it has been handed is unavailable.
+    retries: u8,
 }
 
 impl Exchange {
@@ -51,8 +58,15 @@ impl Exchange {
         }
         call.send(Order::Answer(question));
         let is_events = mode == Mode::Events;
-        let mut exchange =
-            Exchange { call, question: kept, drain, has_drained: false, is_events, has_begun: false };
+        let mut exchange = Exchange {
+            call,
+            question: kept,
+            drain,
+            has_drained: false,
+            is_events,
+            has_begun: false,
+            retries: 0,
+        };
         let mut whole = None;
         loop {
             let (head, body) = match (exchange.next(None).await?, whole.take()) {
@@ -133,7 +147,17 @@ impl Exchange {
                     let keep = || Order::Keep(0, Box::new(question.warrant.clone()));
                     self.call.standby().into_iter().for_each(|standby| standby.send(keep()));
                 }
-                (Heard::Leave { .. }, _) if self.can_go_on() => Box::pin(self.ask_again()).await?,
+                (Heard::Leave { .. }, _) if self.can_go_on() => {
+                    self.retries = RETRIES;
+                    Box::pin(self.ask_again()).await?;
+                }
+                (Heard::Head(head), _)
+                    if head.status == StatusCode::SERVICE_UNAVAILABLE && self.retries > 0 =>
+                {
+                    self.retries -= 1;
+                    Box::pin(sleep(LONGEST_PAUSE / (1 << self.retries))).await;
+                    Box::pin(self.ask_again()).await?;
+                }
                 (Heard::Leave { is_lost: true }, _) => return Err(BROKEN_OFF),
                 (Heard::Review | Heard::Standby(_) | Heard::Leave { .. }, _) => {}
                 (heard, _) => return Ok(heard),

@@ -55,6 +55,8 @@ pub struct ServeNode {
     judged: Instant,
     /// Its condition in the edge's eyes.
     condition: Condition,
+    /// Whether it is heard, and hears the log. That decides among nodes that are all stuck.
+    may_answer: bool,
 }
 
 impl ServeNode {
@@ -68,6 +70,7 @@ impl ServeNode {
             advanced: now,
             judged: now,
             condition: Condition::Stuck,
+            may_answer: false,
         }
     }
 
@@ -111,7 +114,7 @@ impl Placement {
     pub fn next_for(&self, hash: u64, except: Option<NodeId>) -> Option<&ServeNode> {
         let others =
             self.best.iter().filter(|node| Some(**node) != except).filter_map(|node| self.nodes.get(node));
-        others.max_by_key(|it| (it.is_near, it.link.node.score(hash)))
+        others.max_by_key(|it| (it.may_answer, it.is_near, it.link.node.score(hash)))
     }
 
     pub fn is_usable(&self, link: &Link) -> bool {
@@ -162,6 +165,7 @@ impl Placement {
         let is_any_fit = self.nodes.values().any(|it| it.report.condition == Condition::Fit && !is_late(it));
         let is_any_healthy = self.supply() == Supply::Sound;
         for node in self.nodes.values_mut() {
+            node.may_answer = node.report.hears_log && now - node.heard <= LAG;
             let has_stopped = node.report.condition != Condition::Busy && now - node.advanced > LAG;
             node.condition = node.report.condition.max(match is_late(node) {
                 _ if is_any_healthy && node.is_healthy() == Some(false) => Condition::Stuck,
@@ -180,10 +184,10 @@ impl Placement {
         }
         (self.best, self.usable, self.changed) = (best, usable, Some(now));
         self.unsettled.clear();
-        for ServeNode { link, condition, report, heard, .. } in self.nodes.values() {
+        for ServeNode { link, condition, may_answer, .. } in self.nodes.values() {
             // A node that is leaving finishes what it has begun, unless it has stopped too.
-            let is_lost = !self.usable.contains(&link.node)
-                && (*condition == Condition::Stuck || !report.hears_log || now - *heard > LAG);
+            let is_lost =
+                !self.usable.contains(&link.node) && (*condition == Condition::Stuck || !may_answer);
             for inbox in link.inboxes() {
                 match inbox.role() {
                     _ if is_lost => inbox.tell(Heard::Leave { is_lost }),
@@ -202,6 +206,7 @@ impl Placement {
         let mut pace = Pace {
             moves: if has_waited(CALM) { CALM_MOVES } else { 0 },
             rescues: if has_waited(RESCUE) { CALM_MOVES.max(2 * share as usize) } else { 0 },
+            may_warm: has_waited(STANDBY_DELAY),
             warming: self.nodes.iter().map(|(id, it)| (*id, it.link.warming.load(Relaxed))).collect(),
         };
         let mut unsettled = std::mem::take(&mut self.unsettled);
@@ -219,8 +224,12 @@ impl Placement {
         }
         let is_placed = self.next_for(inbox.hash, None).is_none_or(|first| first.link.node == node);
         let wanted = self.next_for(inbox.hash, Some(node)).filter(|_| self.has_standbys || !is_placed);
-        let standby = standby.filter(|it| !it.link.is_closed());
+        let is_leaving =
+            |it: &Inbox| self.nodes.get(&it.link.node).is_none_or(|it| it.condition == Condition::Leaving);
         match (wanted, standby) {
+            (_, Some(standby)) if standby.link.is_closed() || is_leaving(&standby) => {
+                inbox.tell(Heard::Standby(None))
+            }
             (None, None) => return false,
             // It is kept through a brief trouble of its node.
             (None, Some(_)) if self.has_standbys => return false,
@@ -235,7 +244,7 @@ impl Placement {
             }
             (Some(wanted), _) => {
                 let warming = pace.warming.entry(wanted.link.node).or_default();
-                if wanted.condition == Condition::Fit && *warming < MOST_WARMING {
+                if pace.may_warm && wanted.condition == Condition::Fit && *warming < MOST_WARMING {
                     *warming += 1;
                     inbox.tell(Heard::Standby(Some(wanted.link.clone())));
                 }
@@ -249,5 +258,7 @@ impl Placement {
 struct Pace {
     moves: usize,
     rescues: usize,
+    /// Nodes report a common trouble at slightly different times, which must not fill the last of them with standbys.
+    may_warm: bool,
     warming: BTreeMap<NodeId, usize>,
 }

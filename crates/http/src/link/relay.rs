@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_model::format;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::codec::{Encoder, News};
@@ -44,6 +45,7 @@ struct Edge {
 struct Status {
     workers: Arc<Workers>,
     is_leaving: AtomicBool,
+    has_begun_to_leave: Notify,
 }
 
 impl Status {
@@ -64,7 +66,8 @@ impl Status {
 impl Relay {
     /// `nonce` must be new at each start of the process, so that no call finds the link of another edge.
     pub fn start(workers: Arc<Workers>, nonce: u64) -> Arc<Relay> {
-        let status = Arc::new(Status { workers, is_leaving: false.into() });
+        let status =
+            Arc::new(Status { workers, is_leaving: false.into(), has_begun_to_leave: Notify::new() });
         let relay = Arc::new(Relay { status, edges: Mutex::default(), next_link: nonce.into() });
         let watched = Arc::downgrade(&relay);
         tokio::spawn(async move {
@@ -85,6 +88,7 @@ impl Relay {
     /// Asks the edges to move to other nodes.
     pub fn give_notice(&self) {
         self.status.is_leaving.store(true, Relaxed);
+        self.status.has_begun_to_leave.notify_waiters();
     }
 
     /// The same, but returns only once they have moved, or seem to have nowhere to go.
@@ -114,7 +118,11 @@ impl sv_ports::Relay for Relay {
         let messages = stream! {
             let (mut encoder, mut sent, mut report_due) = (Encoder::default(), None::<Edition>, Instant::now());
             loop {
-                _ = timeout_at(report_due, edge.peer.outbox.await_turn()).await;
+                tokio::select! {
+                    biased;
+                    _ = timeout_at(report_due, edge.peer.outbox.await_turn()) => {}
+                    () = status.has_begun_to_leave.notified() => report_due = Instant::now(),
+                }
                 let (turn, now) = (edge.peer.outbox.take_turn(), Instant::now());
                 let report = (report_due <= now).then(|| status.report());
                 report_due = if report.is_some() { now + REPORT_INTERVAL } else { report_due };

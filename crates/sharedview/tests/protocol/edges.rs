@@ -27,10 +27,15 @@ fn clients_cannot_tell_an_edge_from_a_single_process() {
         "opening",
         "hoarding",
     ];
-    // It restarts its engine in order to empty the tails, and the serve node behind an edge keeps its own.
-    let skipped = "channels::a_long_resume_says_that_it_is_behind";
+    // Each restarts its engine in order to make it forget something, which the serve node behind an edge keeps.
+    let skipped = [
+        "channels::a_long_resume_says_that_it_is_behind",
+        "channels::known_issue_nor_does_it_stop_one_whose_rows_only_the_store_has",
+        "tokens::known_issue_nor_does_a_restart_that_sets_it",
+    ];
     let mut tests = std::process::Command::new(std::env::current_exe().unwrap());
-    tests.env(SWITCH, "1").args(modules.map(|module| format!("{module}::"))).args(["--skip", skipped]);
+    tests.env(SWITCH, "1").args(modules.map(|module| format!("{module}::")));
+    tests.args(skipped.iter().flat_map(|name| ["--skip", name]));
     let output = tests.output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && report.matches("... ok").count() > 30, "{report}");

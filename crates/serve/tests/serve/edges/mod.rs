@@ -264,9 +264,10 @@ async fn frames_that_a_lost_node_never_answered_are_carried_out_by_the_next() {
 async fn a_client_that_has_a_part_of_a_transaction_resumes_by_itself() {
     let rig = Rig::new().await;
     let mut clients = rig.clients(USERS, &PROTOCOLS[..3]).await;
+    pass_time(&rig.world, 3).await;
     rig.world.0.lock().held_back = Some(Vec::new());
     rig.world.commit_in_parts((0..2000).map(|id| put(TASKS, id, 1, 0)), 1000);
-    let batches = rig.world.0.lock().held_back.take().unwrap();
+    let batches = rig.world.0.lock().held_back.replace(Vec::new()).unwrap();
     (0..2).for_each(|node| rig.world.0.lock().send_to(node, batches[0].clone()));
     sleep(10 * MOMENT).await;
     rig.set([Wire::Cut, Wire::Open]);

@@ -1,6 +1,6 @@
 //! Clients of an edge keep their sockets, whatever happens to the serve nodes behind it.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use sv_checker::{Refetches, now};
 use sv_testbed::{ClusterOptions, Link, eventually};
 
@@ -84,13 +84,10 @@ async fn a_row_crosses_to_an_edge_once_and_a_paused_edge_holds_up_nobody() -> Re
     let start = http.get(format!("{}/v1/shape?{query}&offset=now", paused.url())).send().await?;
     let [handle, offset] =
         ["electric-handle", "electric-offset"].map(|name| crate::scene::header(&start, name));
-    let live = format!(
-        "{}/v1/shape?{query}&handle={}&offset={}&live=true&live_sse=true",
-        paused.url(),
-        handle?,
-        offset?
-    );
-    let mut stalled = Events(http.get(live).send().await?);
+    let live =
+        format!("{}/v1/shape?{query}&handle={}&live=true&live_sse=true&offset=", paused.url(), handle?);
+    let mut offset = offset?;
+    let mut stalled = Events(http.get(format!("{live}{offset}")).send().await?);
     stalled.until("up-to-date").await?;
     paused.pause();
     // This is more than the connection holds.
@@ -106,6 +103,31 @@ async fn a_row_crosses_to_an_edge_once_and_a_paused_edge_holds_up_nobody() -> Re
     eventually("the edge to be cut loose", PATIENCE, is_cut_loose).await?;
     stage.scene.commit("INSERT INTO tasks VALUES (8888, 888, 'what-it-missed')").await?;
     paused.resume();
-    stalled.until("what-it-missed").await?;
+    // It has a part of the large transaction, so its response is broken off, and it resumes from its last offset.
+    let (mut applied, mut aside, mut text) = (Vec::<u32>::new(), Vec::new(), String::new());
+    let read = async {
+        while applied.last() != Some(&8888) {
+            match stalled.0.chunk().await {
+                Ok(chunk) => text += std::str::from_utf8(&chunk.context("the stream ended")?)?,
+                Err(_) => {
+                    (aside, text) = Default::default();
+                    stalled = Events(http.get(format!("{live}{offset}")).send().await?.error_for_status()?);
+                }
+            }
+            let whole: String = text.drain(..text.rfind('\n').map_or(0, |at| at + 1)).collect();
+            for event in whole.lines().filter_map(|line| line.strip_prefix("data: ")) {
+                let message: serde_json::Value = serde_json::from_str(event)?;
+                aside.extend(message["value"]["id"].as_str().and_then(|id| id.parse::<u32>().ok()));
+                if let Some(reached) = message["headers"]["offset"].as_str() {
+                    offset = reached.into();
+                    applied.append(&mut aside);
+                }
+            }
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(PATIENCE, read).await??;
+    applied.sort();
+    assert_eq!(applied, Vec::from_iter((8000..8100).chain([8888])));
     stage.judge().await.map(drop)
 }
