@@ -7,7 +7,7 @@ use std::time::Duration;
 use hyper::StatusCode;
 use sv_model::{Position, Witness};
 use sv_query::Shape;
-use sv_serve::{Chunk, FirstSync, Handle, Received, Refusal, Resumption, Serve, Subscription, admit};
+use sv_serve::{Chunk, FirstSync, Handle, Received, Refusal, Resumption, Seal, Serve, Subscription, admit};
 use tokio::time::{Instant, sleep};
 
 use crate::access::crossing::{Crossings, check_outside};
@@ -15,7 +15,7 @@ use crate::access::holder::Holder;
 use crate::access::newcomers::PrimaryConfirmed;
 use crate::access::offset_age::OffsetAges;
 use crate::access::quota::{Meter, Quotas};
-use crate::access::term::Terms;
+use crate::access::term::{Consent, Lapse, Terms};
 use crate::access::warrant::Grant;
 use crate::config::Config;
 use crate::pages::{PageMemory, PageReader};
@@ -27,19 +27,22 @@ const EXPIRY_GRACE: Duration = Duration::from_secs(1);
 /// A client that makes every offset itself is refused after each first sync, and must not repeat those at full speed.
 const BARE_OFFSET_PAUSE: Duration = Duration::from_secs(1);
 
-/// All that a protocol needs of a worker.
+/// All that one conversation needs of its worker.
 pub struct Admission {
     pub serve: Serve,
     pub node: Arc<NodeMemory>,
-    crossings: Crossings,
-    primary_confirmed: PrimaryConfirmed,
+    /// That of the node which has authorised the client.
+    pub consent: Consent,
+    /// Each worker has its own, since it may hear of a promotion later than another.
+    pub primary_confirmed: Arc<PrimaryConfirmed>,
 }
 
 /// What the workers of a node share.
 pub struct NodeMemory {
     pub offset_ages: OffsetAges,
     pub quotas: Quotas,
-    pub terms: Terms,
+    terms: Terms,
+    crossings: Crossings,
     pages: Arc<PageMemory>,
 }
 
@@ -47,18 +50,27 @@ impl NodeMemory {
     pub fn new(config: &Config) -> Arc<NodeMemory> {
         let offset_ages = OffsetAges::open(config.offset_ages_file.clone());
         let pages = PageMemory::new(config.first_sync_bytes, config.page_bytes);
-        Arc::new(NodeMemory { offset_ages, quotas: Quotas::new(), terms: Terms::default(), pages })
+        let (quotas, terms, crossings) = (Quotas::new(), Terms::default(), Crossings::default());
+        Arc::new(NodeMemory { offset_ages, quotas, terms, crossings, pages })
     }
 }
 
+fn names_a_user(seal: Seal) -> bool {
+    seal.user != 0
+}
+
 impl Admission {
-    pub fn new(serve: Serve, node: Arc<NodeMemory>) -> Admission {
-        Admission {
-            serve,
-            node,
-            crossings: Crossings::default(),
-            primary_confirmed: PrimaryConfirmed::default(),
+    /// [`Holder::recalling`]. Two users' unnamed streams can have one handle, and one's requests must not vouch for the other.
+    pub fn recalling(&self, holder: Holder, handle: Option<Handle>) -> Holder {
+        holder.recalling(&self.node.terms, handle.filter(|it| it.seal.is_some_and(names_a_user)))
+    }
+
+    /// [`Holder::lapse`]. A proxy's handle from a release that gave no terms has one that began at the upgrade.
+    fn lapse(&self, holder: &Holder, mut handle: Handle) -> Option<Lapse> {
+        if let Some(seal) = handle.seal.as_mut().filter(|seal| seal.until == 0 && !names_a_user(**seal)) {
+            seal.until = self.consent.end_after(self.serve.catalog().terms_since?);
         }
+        holder.lapse(handle)
     }
 
     pub fn page_reader(
@@ -125,7 +137,7 @@ impl Admission {
         }
         let mut leap = None;
         if let Some(holder) = holder {
-            (handle, leap) = match self.gate.lapse(holder, handle, &self.serve) {
+            (handle, leap) = match self.lapse(holder, handle) {
                 None => (holder.prolong(handle), None),
                 Some(lapse) => {
                     Box::pin(async {
@@ -139,7 +151,7 @@ impl Admission {
                             can_leap && handle.seal.is_some_and(|seal| seal.first_sync != FirstSync::Over);
                         let (node, from) = ((&self.serve, subscription), (holder.stream(handle), offset));
                         let user = handle.seal.unwrap_or_default().user;
-                        let crossing = self.crossings.cross(node, from, (user, lapse), may_leap).await?;
+                        let crossing = self.node.crossings.cross(node, from, (user, lapse), may_leap).await?;
                         Ok((holder.seal_across(handle, offset, &crossing), crossing.leap))
                     })
                     .await?

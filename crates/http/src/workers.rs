@@ -12,6 +12,7 @@ use sv_serve::{Refusal, Serve};
 use tokio::runtime;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::access::newcomers::PrimaryConfirmed;
 use crate::admission::{Admission, NodeMemory};
 use crate::channel::session::Session;
 use crate::config::Config;
@@ -26,32 +27,32 @@ use crate::link::peer::{Orders, Peer};
 use crate::link::standby::Standby;
 
 pub struct Workers {
-    all: Arc<[Worker]>,
+    shared: Arc<Shared>,
     /// The links from this process's own sockets. There is one for each thread that can write to them.
     links: Vec<(Arc<Link>, AbortOnDropHandle<()>)>,
     pub(crate) is_failing: AtomicBool,
 }
 
-struct Worker {
-    admission: Arc<Admission>,
+struct Shared {
+    serve: Serve,
+    node: Arc<NodeMemory>,
     shapes: Arc<ShapesMemory>,
+    primary_confirmed: Arc<PrimaryConfirmed>,
     runtime: runtime::Handle,
 }
 
 impl Workers {
     /// Call it on the runtime that has the sockets.
     pub fn start(serve: Serve, config: &Config) -> Arc<Workers> {
-        let (admission, runtime) =
-            (Admission::new(serve, NodeMemory::new(config)), runtime::Handle::current());
-        let threads = runtime.metrics().num_workers();
-        let all: Arc<[Worker]> =
-            [Worker { admission: admission.into(), shapes: Arc::default(), runtime }].into();
-        let links = (0..threads).map(|_| local_link(peer(&all))).collect();
-        Arc::new(Workers { all, links, is_failing: false.into() })
+        let (node, runtime) = (NodeMemory::new(config), runtime::Handle::current());
+        let (threads, (shapes, primary_confirmed)) = (runtime.metrics().num_workers(), Default::default());
+        let shared = Arc::new(Shared { serve, node, shapes, primary_confirmed, runtime });
+        let links = (0..threads).map(|_| local_link(peer(shared.clone()))).collect();
+        Arc::new(Workers { shared, links, is_failing: false.into() })
     }
 
     pub fn serve(&self) -> &Serve {
-        &self.all[0].admission.serve
+        &self.shared.serve
     }
 
     /// Takes the verdict of the process's health check, which is passed on to the edges.
@@ -61,7 +62,7 @@ impl Workers {
 
     /// Keeps the record that `max_offset_age` needs. It never returns.
     pub(crate) async fn track_offset_ages(&self, own_bound: impl Fn() -> Option<Duration>) {
-        self.all[0].admission.node.offset_ages.track(self.serve(), own_bound).await;
+        self.shared.node.offset_ages.track(self.serve(), own_bound).await;
     }
 
     pub(crate) fn attach(&self, hash: u64) -> Conversation {
@@ -69,7 +70,7 @@ impl Workers {
     }
 
     pub(crate) fn peer(&self) -> Peer {
-        peer(&self.all)
+        peer(self.shared.clone())
     }
 
     pub(crate) fn health(&self) -> Result<(), Refusal> {
@@ -86,22 +87,19 @@ impl Workers {
 
     /// The latest that any worker has, unless none has started.
     pub(crate) fn edition(&self) -> Option<Edition> {
-        let of_worker = |it: &Worker| {
-            let (epoch, since, catalog) = it.admission.serve.dated_catalog()?;
-            Some(Edition { epoch, since, catalog })
-        };
-        self.all
-            .iter()
-            .filter_map(of_worker)
-            .reduce(|one, other| if other.precedes(&one) { one } else { other })
+        let (epoch, since, catalog) = self.serve().dated_catalog()?;
+        Some(Edition { epoch, since, catalog })
     }
 }
 
-fn peer(workers: &Arc<[Worker]>) -> Peer {
-    let workers = workers.clone();
-    Peer::new(Box::new(move |hash, line, orders| {
-        let Worker { admission, shapes, runtime } = &workers[hash as usize % workers.len()];
-        AbortOnDropHandle::new(runtime.spawn(attend(admission.clone(), shapes.clone(), line, orders)))
+fn peer(shared: Arc<Shared>) -> Peer {
+    Peer::new(Box::new(move |_, line, orders| {
+        AbortOnDropHandle::new(shared.runtime.spawn(attend(
+            shared.clone(),
+            shared.serve.clone(),
+            line,
+            orders,
+        )))
     }))
 }
 
@@ -117,15 +115,22 @@ fn local_link(peer: Peer) -> (Arc<Link>, AbortOnDropHandle<()>) {
 }
 
 /// Runs one conversation. Each part is boxed, so that it takes memory only for the one that it is in.
-async fn attend(admission: Arc<Admission>, shapes: Arc<ShapesMemory>, line: Line, mut orders: Orders) {
+async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Orders) {
     let mut standby = Standby::default();
-    let first = Box::pin(standby.run(&admission.serve, &line, &mut orders)).await;
+    let first = Box::pin(standby.run(&serve, &line, &mut orders)).await;
+    let admission = |consent| {
+        let (node, primary_confirmed) = (shared.node.clone(), shared.primary_confirmed.clone());
+        Arc::new(Admission { serve, node, consent, primary_confirmed })
+    };
     let last = match first {
         Some(Order::Answer(question)) => {
             drop(standby);
-            Box::pin(answer((admission, shapes), question, &line, orders)).await
+            let memory = (admission(question.settings.consent), shared.shapes.clone());
+            Box::pin(answer(memory, question, &line, orders)).await
         }
-        Some(Order::Open(start)) => Session::run(admission, (start, standby), &line, orders).await,
+        Some(Order::Open(start)) => {
+            Session::run(admission(start.consent), (start, standby), &line, orders).await
+        }
         _ => Signal::Abort,
     };
     line.signal(last);

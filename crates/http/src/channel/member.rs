@@ -14,7 +14,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::first_page::FirstPage;
 use crate::access::holder::Holder;
-use crate::access::term::Consent;
 use crate::access::warrant::{Grant, Warrant};
 use crate::admission::{Admission, confirm};
 use crate::stream::framer::Framer;
@@ -28,7 +27,6 @@ pub struct Member {
     /// It is `None` for a shape that the secret opened.
     grant: Option<Arc<Grant>>,
     holder: Option<Holder>,
-    consent: Consent,
     /// A checkpoint of an earlier connection, before which it may not join.
     pub not_before: Option<Arc<LastCheckpoint>>,
     /// The checkpoint or the offset that it starts from, and any witness that the client has brought.
@@ -44,16 +42,12 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(
-        (admission, consent): (&Arc<Admission>, Consent),
-        warrant: Warrant<KeptShape>,
-    ) -> Result<Member, Problem> {
+    pub fn new(admission: &Arc<Admission>, warrant: Warrant<KeptShape>) -> Result<Member, Problem> {
         Ok(Member {
             grant: warrant.grant(&admission.node.quotas)?.map(Arc::new),
             admission: admission.clone(),
             shape: warrant.shape,
             holder: warrant.holder,
-            consent,
             not_before: None,
             witness: None,
             framer: None,
@@ -74,9 +68,10 @@ impl Member {
     }
 
     fn holder_of(&self, handle: Option<Handle>) -> Option<Holder> {
-        let vouched =
-            |it: Holder| if self.grant.is_none() { it.during(Some(self.consent.term(handle))) } else { it };
-        self.holder.map(|holder| vouched(holder).recalling(&self.admission.node.terms, handle))
+        let vouched = |it: Holder| {
+            if self.grant.is_none() { it.during(Some(self.admission.consent.term(handle))) } else { it }
+        };
+        self.holder.map(|holder| self.admission.recalling(vouched(holder), handle))
     }
 
     pub fn expiry(&self) -> Option<Instant> {
@@ -95,7 +90,7 @@ impl Member {
 
     /// Takes the terms of another token. If those make it another shape or another user's, that is returned instead.
     pub fn renew(&mut self, warrant: Warrant<KeptShape>) -> Result<Option<Member>, Problem> {
-        let renewed = Member::new((&self.admission, self.consent), warrant)?;
+        let renewed = Member::new(&self.admission, warrant)?;
         let stream = |it: &Member| (it.shape(), it.holder.map(|holder| holder.during(None).issued(None)));
         if stream(&renewed) != stream(self) {
             return Ok(Some(renewed));

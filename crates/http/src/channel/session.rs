@@ -21,7 +21,6 @@ use super::encoding::encode;
 use super::first_page::{FirstPage, MOST_OPENING, use_http};
 use super::frames::{NodeFrame, into_writes};
 use super::member::{LastCheckpoint, Member};
-use crate::access::term::Consent;
 use crate::access::warrant::Warrant;
 use crate::admission::Admission;
 use crate::link::line::Line;
@@ -38,7 +37,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Session {
     admission: Arc<Admission>,
-    consent: Consent,
     /// The longest that it is silent.
     heartbeat: Duration,
     channel: Channel<Member>,
@@ -121,7 +119,7 @@ impl Session {
         line: &Line,
         orders: Orders,
     ) -> BoxFuture<'static, Signal> {
-        let ChannelStart { entries, encoding, mark, cursor, cursor_handle, heartbeat, consent } = *start;
+        let ChannelStart { entries, encoding, mark, cursor, cursor_handle, heartbeat, .. } = *start;
         let (frames, bytes, notes, keys, kept_aside) = Default::default();
         let output = Output { line: line.clone(), encoding, frames, bytes, notes, mark, keys, kept_aside };
         let channel = match Channel::open(&admission.serve) {
@@ -130,7 +128,6 @@ impl Session {
         };
         let mut session = Box::new(Session {
             admission,
-            consent,
             heartbeat,
             channel,
             last_checkpoint: cursor_handle.map(|handle| LastCheckpoint::new(cursor, handle)),
@@ -172,7 +169,7 @@ impl Session {
         let member = match warrant.map(|it| self.keep(it)).or_else(|| standby.take(key)) {
             _ if is_new && self.has_most_opening() => Err(use_http()),
             None => Err(Problem::Unavailable("the shape has been lost with its serve node")),
-            Some(warrant) => Member::new((&self.admission, self.consent), warrant),
+            Some(warrant) => Member::new(&self.admission, warrant),
         };
         let mut member = match member {
             Ok(member) => member,
@@ -234,7 +231,7 @@ impl Session {
 
     /// Does for the shapes what their next request would, if they were followed over HTTP.
     fn review_shapes(&mut self, now: Instant) {
-        if now < self.reviewed_at + REVIEW_INTERVAL.min(self.consent.least() / 2) {
+        if now < self.reviewed_at + REVIEW_INTERVAL.min(self.admission.consent.least() / 2) {
             return;
         }
         self.reviewed_at = now;

@@ -62,7 +62,8 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
     };
     // The offset is then a worker's own.
     grant.iter_mut().filter(|_| mark.is_some()).for_each(|grant| grant.max_offset_age = None);
-    continuation.holder = warrant.holder.map(|holder| holder.recalling(&node.terms, continuation.handle));
+    continuation.holder =
+        warrant.holder.map(|holder| shapes.admission.recalling(holder, continuation.handle));
     let (shape, continuation) = (&warrant.shape, &*continuation);
     let mut response =
         match shapes.serve.replanning(|| shapes.answer(shape, continuation, grant.as_ref())).await {

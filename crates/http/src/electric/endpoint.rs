@@ -82,8 +82,13 @@ impl ShapeRequest {
         preferences.public =
             warrant.holder.is_none() && method != Method::POST && !gate.config.local_sites_only;
         let Config { heartbeat, page_timeout, cache_max_age, .. } = gate.config;
-        let settings =
-            Settings { cipher: gate.access.cipher.clone(), heartbeat, page_timeout, cache_max_age };
+        let settings = Settings {
+            cipher: gate.access.cipher.clone(),
+            consent: gate.consent(),
+            heartbeat,
+            page_timeout,
+            cache_max_age,
+        };
         let question = Box::new(Question { warrant, continuation, preferences, settings, mark: None });
         Ok(Box::new(ShapeRequest { question, permit, ticket, drain: drain.clone() }))
     }

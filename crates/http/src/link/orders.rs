@@ -74,6 +74,7 @@ pub struct Question {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Settings {
     pub cipher: Cipher,
+    pub consent: Consent,
     pub heartbeat: Duration,
     pub page_timeout: Duration,
     pub cache_max_age: Duration,
