@@ -57,7 +57,7 @@ impl Upstream {
 
     pub fn catalog(&self) -> Arc<Catalog> {
         match self {
-            Upstream::Workers(workers) => workers.serve().catalog(),
+            Upstream::Workers(workers) => workers.serve().newest_catalog(),
             Upstream::Edge(edge) => edge.catalog(),
         }
     }

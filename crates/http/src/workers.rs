@@ -38,7 +38,6 @@ struct Shared {
     node: Arc<NodeMemory>,
     shapes: Arc<ShapesMemory>,
     primary_confirmed: Arc<PrimaryConfirmed>,
-    runtime: runtime::Handle,
 }
 
 impl Workers {
@@ -46,7 +45,7 @@ impl Workers {
     pub fn start(serve: Serve, config: &Config) -> Arc<Workers> {
         let (node, runtime) = (NodeMemory::new(config), runtime::Handle::current());
         let (threads, (shapes, primary_confirmed)) = (runtime.metrics().num_workers(), Default::default());
-        let shared = Arc::new(Shared { serve, node, shapes, primary_confirmed, runtime });
+        let shared = Arc::new(Shared { serve, node, shapes, primary_confirmed });
         let links = (0..threads).map(|_| local_link(peer(shared.clone()))).collect();
         Arc::new(Workers { shared, links, is_failing: false.into() })
     }
@@ -74,32 +73,31 @@ impl Workers {
     }
 
     pub(crate) fn health(&self) -> Result<(), Refusal> {
-        self.serve().health()
+        self.serve().health_of_node()
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
         self.serve().overload().is_some()
     }
 
+    /// That of the worker that is furthest behind, or zero if it has yet to reach the latest epoch.
     pub(crate) fn frontier(&self) -> Position {
-        self.serve().frontier()
+        let (status, latest) = (self.serve().status(), self.edition().map(|it| it.epoch));
+        if status.epoch == latest { status.frontier } else { Position::default() }
     }
 
     /// The latest that any worker has, unless none has started.
     pub(crate) fn edition(&self) -> Option<Edition> {
-        let (epoch, since, catalog) = self.serve().dated_catalog()?;
-        Some(Edition { epoch, since, catalog })
+        let all =
+            self.serve().dated_catalogs().map(|(epoch, since, catalog)| Edition { epoch, since, catalog });
+        all.reduce(|one, other| if other.precedes(&one) { one } else { other })
     }
 }
 
 fn peer(shared: Arc<Shared>) -> Peer {
-    Peer::new(Box::new(move |_, line, orders| {
-        AbortOnDropHandle::new(shared.runtime.spawn(attend(
-            shared.clone(),
-            shared.serve.clone(),
-            line,
-            orders,
-        )))
+    Peer::new(Box::new(move |hash, line, orders| {
+        let worker = shared.serve.place(hash);
+        AbortOnDropHandle::new(worker.spawn(attend(shared.clone(), worker.clone(), line, orders)))
     }))
 }
 

@@ -186,11 +186,12 @@ impl Serve {
         self.workers.log.newest_catalog()
     }
 
-    /// This worker's, with its epoch and the position from which it holds. There is none until the node has started.
-    pub fn dated_catalog(&self) -> Option<(Epoch, Position, Arc<Catalog>)> {
-        self.epoch()?;
-        let registry = self.front.registry.read();
-        Some((registry.epoch, registry.catalog_since, registry.catalog.clone()))
+    /// Each worker's, with its epoch and the position from which it holds. There is none until the node has started.
+    pub fn dated_catalogs(&self) -> impl Iterator<Item = (Epoch, Position, Arc<Catalog>)> {
+        self.fronts().filter(|front| front.epoch().is_some()).map(|front| {
+            let registry = front.registry.read();
+            (registry.epoch, registry.catalog_since, registry.catalog.clone())
+        })
     }
 
     pub fn frontier(&self) -> Position {
@@ -277,7 +278,13 @@ impl Serve {
     pub async fn pass_source(&self, epoch: Epoch) -> Result<(), Refusal> {
         let ingest = self.front.ingest.clone();
         let head = self.front.source_head.get(async move { ingest.head().await });
-        let pass = async { self.front.pass(epoch, head.await?).await };
+        // Another worker may know of a promotion, after which the source's head says nothing of this one's history.
+        let pass = async {
+            self.front.pass(epoch, head.await?).await?;
+            let is_newest =
+                || self.workers.log.newest_history() == Some(self.front.registry.read().history());
+            if is_newest() { Ok(()) } else { Err(Refusal::overtaken()) }
+        };
         self.front.hearing.unless_let_go(pass).await
     }
 

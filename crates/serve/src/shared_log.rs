@@ -18,7 +18,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
-use sv_model::{Batch, Catalog, Checkpoint, planted};
+use sv_model::{Batch, Catalog, Checkpoint, SourceHistory, planted};
 use sv_ports::{Anchor, LogEvent, ResumePoint};
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
@@ -197,6 +197,12 @@ impl SharedLog {
         }
         queue.events.push_back((Heard { event, commits: end.commits.clone() }, queue.bytes));
         queue.bytes += ENTRY_BYTES + bytes;
+    }
+
+    pub fn newest_history(&self) -> Option<SourceHistory> {
+        let queue = self.queue.lock();
+        let ResumePoint { epoch, catalog, .. } = &queue.end.as_ref()?.point;
+        Some(SourceHistory { epoch: *epoch, incarnation: catalog.lineage.current() })
     }
 
     pub fn newest_catalog(&self) -> Arc<Catalog> {

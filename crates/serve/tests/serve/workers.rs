@@ -23,9 +23,8 @@ async fn one_frozen(world: &Arc<World>, buffer_bytes: usize) -> ([(Serve, Feed);
     let config = Config { buffer_bytes, silence: Duration::MAX, ..Config::default().with_workers(2) };
     let node = world.serve(eager(config)).await;
     let mut clients = Vec::new();
-    for user in 0..2 {
-        let worker = node.place(user);
-        assert_eq!(worker.worker(), user as usize);
+    for number in 0..2 {
+        let worker = (0..).map(|user| node.place(user)).find(|it| it.worker() == number).unwrap();
         let feed = live(&worker, "assignee = 9").await;
         clients.push((worker, feed));
     }
@@ -177,4 +176,16 @@ async fn a_late_worker_serves_a_named_shape_only_from_where_the_judge_is() {
     assert!(subscribed.as_mut().now_or_never().is_none());
     drop(thaw);
     assert!(subscribed.await.unwrap().head() >= position);
+}
+
+#[tokio::test]
+async fn a_worker_has_not_passed_the_source_while_another_knows_of_a_later_incarnation() {
+    let world = kestrel();
+    let ([(node, mut prompt), (late, _)], _thaw) = one_frozen(&world, 1 << 30).await;
+    let (epoch, head) = (node.epoch().unwrap(), late.frontier());
+    world.0.lock().begin_incarnation(Incarnation(7));
+    while prompt.next().await.is_ok() {}
+    world.0.lock().database.position = head;
+    assert_eq!(node.pass_source(epoch).await, Ok(()));
+    assert!(late.pass_source(epoch).await.is_err());
 }

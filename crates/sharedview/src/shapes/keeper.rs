@@ -319,7 +319,7 @@ impl Keeper {
     async fn present_record(&self, (serve, ingest): &Serving) {
         while let Some(version) = self.in_force.recalled().filter(|it| it.text != self.own.version.text) {
             if serve.pass_source(serve.epoch().unwrap_or_default()).await.is_ok() {
-                let (catalog, own) = (serve.newest_catalog(), self.own.version.files[0]);
+                let (catalog, own) = (serve.catalog(), self.own.version.files[0]);
                 let had_file = self.record.iter().flatten().any(|it| it.own == own);
                 if catalog.shapes_for(&version).is_some() && !catalog.lacks_shapes(&version) {
                     break;
@@ -477,7 +477,7 @@ impl Keeper {
             serve.health()?;
             serve.pass_source(serve.epoch().unwrap_or_default()).await?;
             self.in_force.note_caught_up(given.number);
-            let (old, catalog) = (self.in_force.current(), serve.newest_catalog());
+            let (old, catalog) = (self.in_force.current(), serve.catalog());
             let is_first = old.version.text == new.version.text;
             ensure!(!is_first || self.in_force.withheld().by_rival.is_empty(), RIVALLED);
             if let Some(former) = self.left_behind(&old.version)
@@ -556,7 +556,7 @@ impl Keeper {
     async fn keep_logged(&self, (serve, ingest): &Serving) -> Infallible {
         loop {
             let version = self.in_force.current().version.clone();
-            if version.number > 0 && serve.newest_catalog().lacks_shapes(&version) {
+            if version.number > 0 && serve.catalog().lacks_shapes(&version) {
                 _ = ingest.change_shapes(ShapesVersion { database: None, ..(*version).clone() }).await;
             }
             sleep(ROUND).await;
