@@ -57,8 +57,8 @@ changed rows ──────────────────────�
 - **A stream has exactly one order:** by position, then by the group through which the subscription reaches the row, then by primary key. The same handle and offset
   therefore give the same messages on any node, whether they are delivered live or by catching up. A feed can switch between those two even in the middle of a transaction.
 
-The engine's state is in two parts. One [writer](../../crates/engine/src/writer.rs) owns all that does not depend on the subscriber, such as the views and the plans. It also reads and routes each move, once. [Workers](../../crates/engine/src/live/workers.rs) own the subscriptions, and only read the rest.
-The writer and the workers take turns, and on a busy node the workers all run at once, on [threads of their own](../../crates/serve/src/pool.rs). The thresholds at which the engine changes its ways are in [one table](../../crates/engine/src/tuning/mod.rs), and none of them can change a stream.
+The engine's state is in two parts. One [writer](../../crates/engine/src/writer.rs) owns all that does not depend on the subscriber, such as the views and the plans. It also reads and routes each move, once. Workers own the subscriptions, and only read the rest.
+The writer and the workers take turns, and on a busy node the workers all run at once, on threads of their own. ([Each worker is now a whole engine.](../whole-workers.md)) The thresholds at which the engine changes its ways are in [one table](../../crates/engine/src/tuning/mod.rs), and none of them can change a stream.
 
 **Overload.** A node that cannot keep up [stops taking in the log](../../crates/serve/src/intake.rs), and delivers its backlog in order. It puts live changes before resumes, and refuses more new queries as [its lag](../../crates/serve/src/lag.rs) grows.
 

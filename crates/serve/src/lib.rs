@@ -1,5 +1,7 @@
 //! The serve role, which drives the [engine](sv_engine) and stands between it and the clients.
 //!
+//! A node has several `workers`, which share the log. Each of them is all of this, on one thread:
+//!
 //! ```text
 //!  log ───► driver ◄──► reads ◄──► store
 //!             │ step
