@@ -1,5 +1,6 @@
 //! The serve role's limits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use sv_engine::{Limits, Tuning};

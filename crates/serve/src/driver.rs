@@ -54,7 +54,6 @@ struct Driver {
 pub(crate) async fn run(node: Arc<Node>, log: BoxStream<'static, Heard>) -> Infallible {
     let mut driver = Driver::new(node, log);
     loop {
-        // With no more to do it is about to wait anyway.
         if driver.step().await {
             // This takes its waker back from the log, whose next batch would bring it round before the other tasks.
             Pin::new(&mut driver.log).peek().now_or_never();
@@ -84,7 +83,8 @@ impl Driver {
         }
     }
 
-    /// Waits for something to do, and does a slice of it. Returns whether there is more.
+    /// Waits for something to do, and does a slice of it. Returns whether the other tasks should run before the next
+    /// step, because there is more to do or clients have been woken.
     async fn step(&mut self) -> bool {
         let mut is_behind = false;
         tokio::select! {
@@ -107,7 +107,7 @@ impl Driver {
             take_answer(&self.node, finished);
         }
         self.work();
-        self.has_work || is_behind
+        self.has_work || is_behind || self.node.state.read().woken > 0
     }
 
     /// A node that is behind takes as much of its backlog as it has room for in one go, so that each client is written to

@@ -16,10 +16,9 @@ use crate::client::Client;
 use crate::narrowed::{Host, Narrowed, Stop, count};
 use crate::planner::Planned;
 use crate::refusal::Refusal;
-use crate::registry::name_of;
+use crate::registry::{Paths, name_of};
 use crate::serve::Serve;
 use crate::subscription::Subscription;
-use crate::wire::Paths;
 
 /// A scope with more clients' queries than this is shared by many users, as one that is named by their organization is.
 const CROWD: usize = 256;

@@ -134,10 +134,6 @@ impl Witnesses {
         self.known.read().0
     }
 
-    pub fn known(&self) -> KnownCommits {
-        self.known.read().1.clone()
-    }
-
     /// The witness, if finding it needs no read.
     pub fn in_memory(&self, position: Position) -> Option<Witness> {
         self.last_commit(position).map(CommitTime::witness)
@@ -249,7 +245,8 @@ mod tests {
     #[ignore = "it is a measurement"]
     fn cost_of_witnesses() {
         let witnesses = Witnesses::new(Arc::new(NoStore));
-        witnesses.start(KnownCommits::after(Position(0), 1 << 20));
+        let commits = KnownCommits::after(Position(0), 1 << 20);
+        witnesses.start(commits.clone());
         let (position, catalog, changes) = Default::default();
         let transactions = vec![Transaction { position, xid: 1, committed_at: 0, catalog, changes }; 250];
         let mut batch = Batch {
@@ -263,7 +260,7 @@ mod tests {
                 batch.to.position.0 += 500;
                 transaction.position = batch.to.position;
             }
-            witnesses.known().note(&batch);
+            commits.note(&batch);
         });
         println!("{:.1} ns to note a commit", noting / 250.0);
         for (age, commits) in

@@ -23,9 +23,8 @@ use crate::kept_shape::KeptShape;
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
-use crate::registry::name_of;
+use crate::registry::{Paths, name_of};
 use crate::shared::{Shared, Weights};
-use crate::wire::Paths;
 
 /// What all of a worker's narrowed queries share.
 pub(crate) struct Host {

@@ -146,6 +146,7 @@ impl Workers {
             let Some(this) = this.upgrade() else { continue };
             let elapsed = std::mem::replace(&mut measured, Instant::now()).elapsed();
             this.common.reports.set_gauges();
+            metrics::gauge!("sharedview_accounted_bytes").set(this.common.config.account.used() as f64);
             let placement = &mut *this.placement.lock();
             busy.resize(this.iter().count(), (Duration::ZERO, 0.0));
             for (worker, (total, share)) in this.iter().zip(&mut busy) {

@@ -170,7 +170,7 @@ async fn a_late_worker_serves_a_named_shape_only_from_where_the_judge_is() {
     let ([(node, mut prompt), (late, _)], thaw) = one_frozen(&world, 1 << 30).await;
     let position = commit_beside(&world, &mut prompt, 0..1).await[0];
     node.judge_shapes_by(Arc::new(ServesAll));
-    let name = ShapeName { name: "mine".into(), file: FileId::of("") };
+    let name = ShapeName { name: "mine".into(), file: FileId::of(""), is_relayed: false };
     let named = Shape { name: Some(Arc::new(name)), ..shape("tasks", "assignee = 9") };
     let mut subscribed = pin!(late.subscribe(&named));
     assert!(subscribed.as_mut().now_or_never().is_none());
