@@ -17,7 +17,7 @@ use sv_ports::{
 
 /// Nodes call each other only if they have the same version. A new field or variant needs no new one: see
 /// `CONTRIBUTING.md`.
-pub const VERSION: u8 = 6;
+pub const VERSION: u8 = 5;
 /// The first byte of an announcement or a list of members, which are stored.
 const SEALED_FORMAT: u8 = 3;
 

@@ -324,6 +324,11 @@ impl Reception {
                 self.record.stand_by_on(link);
                 return Ok(None);
             }
+            // A client that gave up on a worker that is only slow would add its resume to that worker's load.
+            Heard::Silence => {
+                self.outbox.push(NodeFrame::heartbeat());
+                return Ok(None);
+            }
             Heard::Review if !self.record.end_withdrawn_shapes() => return Ok(None),
             Heard::Review => true,
             Heard::Leave { is_lost } => is_lost,

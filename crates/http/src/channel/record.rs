@@ -274,7 +274,12 @@ impl Record {
         let cursor = if mark.position == Position::default() { cursor } else { mark.position };
         let start = ChannelStart { entries, encoding, mark, cursor, cursor_handle, heartbeat, consent };
         self.send(Order::Open(Box::new(start)));
-        self.call().into_iter().for_each(Call::stay);
+        let Some(call) = self.call() else { return };
+        call.stay();
+        // Only the worker may add to a stream that it compresses.
+        if mark.gzip.is_none() {
+            call.set_patience(self.gate.config.channel_heartbeat * 6 / 5);
+        }
     }
 
     pub fn stand_by_on(&mut self, link: Option<Arc<Link>>) {

@@ -51,6 +51,10 @@ impl Call {
         self.current.mark()
     }
 
+    pub fn set_patience(&self, patience: Duration) {
+        self.current.set_patience(patience);
+    }
+
     pub fn set_mark(&self, mark: Mark) {
         self.current.set_mark(mark);
     }

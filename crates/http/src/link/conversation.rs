@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use sv_ports::NodeId;
+use tokio::time::Instant;
 
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Write};
 use super::orders::{Order, Up};
@@ -43,6 +45,8 @@ pub enum Heard {
     Standby(Option<Arc<Link>>),
     /// The shapes in force may have changed. Whatever follows may be from under the new ones.
     Review,
+    /// Its worker has written nothing for longer than its client has been promised.
+    Silence,
 }
 
 /// The part of a conversation that its link refers to.
@@ -65,6 +69,9 @@ struct State {
     /// The bytes that have left the queue, and for which the worker has yet to be given credit.
     written: u32,
     role: Role,
+    /// How long it may be silent, and since when it has been, as far as the edge has looked.
+    patience: Option<Duration>,
+    silent_since: Option<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -153,7 +160,7 @@ impl Inbox {
     }
 
     fn note_written(&self, state: &mut State, bytes: usize, mark: Mark) {
-        (state.mark, state.written) = (mark, state.written + bytes as u32);
+        (state.mark, state.written, state.silent_since) = (mark, state.written + bytes as u32, None);
         if state.written >= CREDIT_BYTES / 2 {
             (self.link.send)(Up::Credit(self.id, std::mem::take(&mut state.written)));
         }
@@ -169,6 +176,16 @@ impl Inbox {
         };
         if !matches!(state.role, Role::Standby { .. }) && !state.queue.iter().any(is_told) {
             state.push(heard);
+        }
+    }
+
+    /// Call it regularly, with the time of the call before.
+    pub fn check_silence(&self, former_call: Instant, now: Instant) {
+        let mut state = self.state.lock();
+        let since = *state.silent_since.get_or_insert(former_call);
+        if state.patience.is_some_and(|patience| now - since > patience) && state.queue.is_empty() {
+            state.silent_since = Some(now);
+            state.push(Heard::Silence);
         }
     }
 
@@ -210,6 +227,11 @@ impl Conversation {
     /// Where the client is, once it has been sent all that [`Conversation::next`] has given.
     pub fn mark(&self) -> Mark {
         self.0.state.lock().mark
+    }
+
+    /// Asks for [`Heard::Silence`].
+    pub fn set_patience(&self, patience: Duration) {
+        self.0.state.lock().patience = Some(patience);
     }
 
     pub fn set_mark(&self, mark: Mark) {

@@ -32,6 +32,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The connection notices a dead node much sooner. This is for one that answers pings, and nothing else.
 const SILENCE: Duration = Duration::from_secs(30);
+/// A client waits half as long again as a heartbeat should take, which by default leaves two seconds.
+const SILENCE_INTERVAL: Duration = Duration::from_millis(500);
 /// The most that one call to a node carries.
 const CALL_MESSAGES: usize = 512;
 
@@ -58,6 +60,7 @@ impl Edge {
         let edge = Arc::new(Edge { relays, ingest, placement, shapes, has_arrival });
         edge.placement.lock().has_standbys = has_standbys;
         tokio::spawn(edge.clone().run());
+        tokio::spawn(edge.clone().watch_silences());
         edge
     }
 
@@ -76,6 +79,22 @@ impl Edge {
         }
     }
 
+    /// A timer for each connection would wake its task at every heartbeat.
+    async fn watch_silences(self: Arc<Edge>) -> Infallible {
+        let mut now = Instant::now();
+        loop {
+            sleep(SILENCE_INTERVAL).await;
+            let former = std::mem::replace(&mut now, Instant::now());
+            let links = Vec::from_iter(self.placement.lock().nodes.values().map(|it| it.link.clone()));
+            for inboxes in links.iter().map(|link| link.inboxes()) {
+                for some in inboxes.chunks(1024) {
+                    some.iter().for_each(|inbox| inbox.check_silence(former, now));
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+    }
+
     fn tick(&self) {
         let mut placement = self.placement.lock();
         placement.judge_nodes();
@@ -90,9 +109,9 @@ impl Edge {
     /// Runs one link to its end.
     async fn keep_link(self: Arc<Edge>, node: NodeId) {
         let mut messages = Messages(self.relays.follow(node), Decoder::default());
-        let Ok((News { link: Some(number), report: Some(report), edition }, _)) = messages.next().await
-        else {
-            return;
+        let (number, report, edition) = match messages.next().await {
+            Ok((News { link: Some(number), report: Some(report), edition }, _)) => (number, report, edition),
+            outcome => return tracing::debug!(reason = outcome.err(), "cannot open a link to a serve node"),
         };
         let (sender, orders) = mpsc::unbounded();
         let link = Link::new(node, move |up| _ = sender.unbounded_send(up));

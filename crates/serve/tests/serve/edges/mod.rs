@@ -265,15 +265,11 @@ async fn a_client_that_has_a_part_of_a_transaction_resumes_by_itself() {
     let rig = Rig::new().await;
     let mut clients = rig.clients(USERS, &PROTOCOLS[..3]).await;
     pass_time(&rig.world, 3).await;
-    rig.world.0.lock().held_back = Some(Vec::new());
-    rig.world.commit_in_parts((0..2000).map(|id| put(TASKS, id, 1, 0)), 1000);
-    let batches = rig.world.0.lock().held_back.replace(Vec::new()).unwrap();
-    (0..2).for_each(|node| rig.world.0.lock().send_to(node, batches[0].clone()));
-    sleep(10 * MOMENT).await;
+    rig.set([Wire::Slow, Wire::Open]);
+    rig.world.commit((0..2000).map(|id| put(TASKS, id, 1, 0)));
+    sleep(4 * MOMENT).await;
     rig.set([Wire::Cut, Wire::Open]);
-    sleep(MOMENT).await;
-    batches[1..].iter().for_each(|batch| rig.world.0.lock().send_to(1, batch.clone()));
-    sleep(10 * MOMENT).await;
+    pass_time(&rig.world, 2).await;
     let mut interrupted = 0;
     for client in &mut clients {
         let news = client.take();
@@ -308,6 +304,18 @@ async fn a_channel_is_behind_while_its_node_delivers_nothing_for_it() {
         rig.world.commit([put(TEAM_PROJECTS, 2, 1, 7)]);
         let all = frames_during(&mut channel, &rig.world, 5).await;
         assert_eq!(all.iter().rfind(|it| it["type"] == "checkpoint").unwrap()["behind"] == true, is_stalled);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_has_heartbeats_while_every_node_is_silent_and_needs_none_otherwise() {
+    let rig = Rig::new().await;
+    let mut channel = open_channel(&rig, 0).await;
+    assert!(frames_during(&mut channel, &rig.world, 20).await.iter().all(|it| it["type"] == "checkpoint"));
+    rig.set([Wire::Held; 2]);
+    for _ in 0..4 {
+        let frame = timeout(http_config().channel_heartbeat * 3 / 2, channel.from_node.next()).await;
+        assert_eq!(frame.unwrap().unwrap(), r#"{"type":"heartbeat"}"#);
     }
 }
 

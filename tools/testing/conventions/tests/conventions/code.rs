@@ -178,6 +178,6 @@ fn the_files_of_http_have_no_circles_of_imports_and_its_protocols_are_apart() {
         let knows = knows.filter(|(_, imports)| imports.iter().any(|it| it.starts_with(other)));
         assert_none("neither protocol imports the other", knows.map(|(own, _)| own.clone()));
     }
-    assert!(modules["crate::channel::post"].contains("crate::channel::session"), "imports are not found");
+    assert!(modules["crate::channel::post"].contains("crate::channel::reception"), "imports are not found");
     assert_no_circle("http", modules);
 }
