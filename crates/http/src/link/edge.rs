@@ -197,7 +197,7 @@ impl Edge {
 
     pub fn health(&self) -> Result<(), Refusal> {
         match &*self.placement.lock() {
-            placement if placement.hears_log() => Ok(()),
+            placement if placement.hears_log() || placement.is_between_nodes() => Ok(()),
             placement if placement.nodes.is_empty() => Err(NO_NODE),
             _ => Err(Refusal::Unavailable("no serve node hears the log")),
         }

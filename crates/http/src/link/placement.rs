@@ -33,6 +33,8 @@ const CALM_MOVES: usize = 128;
 /// Those of a node that is behind wait only this long for a standby that is on time, and all move within as long again.
 /// With [`LAG`], that must stay under the 5 s that a slow node may cost.
 const RESCUE: Duration = Duration::from_millis(1500);
+/// An edge that has no node goes on taking clients for this long, as a serve node does that hears no log.
+const GAP: Duration = Duration::from_secs(6);
 
 /// What the health checks of an edge's serve nodes say.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -123,6 +125,11 @@ impl Placement {
 
     pub fn hears_log(&self) -> bool {
         self.best.iter().any(|node| self.nodes.get(node).is_some_and(|it| it.report.hears_log))
+    }
+
+    /// Whether it has only just lost its last node, so that clients should wait for the next link.
+    pub fn is_between_nodes(&self) -> bool {
+        self.best.is_empty() && self.changed.is_some_and(|at| at.elapsed() < GAP)
     }
 
     pub fn frontier(&self) -> Position {

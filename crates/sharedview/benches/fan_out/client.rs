@@ -71,14 +71,15 @@ pub async fn follow(target: Target, subscription: u32, arrived: Arc<Semaphore>) 
     let (handle, mut offset) = (header(&first, "electric-handle")?, header(&first, "electric-offset")?);
     let live = format!("{url}&handle={handle}&live=true");
     let events = format!("{live}&offset={offset}&live_sse=true");
-    let mut shapes = vec![json!({ "id": 0, "url": url, "handle": handle, "offset": offset })];
+    let (mut shapes, mut cursor) = (vec![json!({ "id": 0, "url": url, "handle": handle })], offset.clone());
     for id in 1..target.shapes {
         let url = url.replace("params[1]=1", &format!("params[1]=-{id}"));
         let first = get(&mut socket, &format!("{url}&offset=now")).await?;
-        let [handle, offset] = ["electric-handle", "electric-offset"].map(|name| header(&first, name));
-        shapes.push(json!({ "id": id, "url": url, "handle": handle?, "offset": offset? }));
+        cursor = header(&first, "electric-offset")?;
+        shapes.push(json!({ "id": id, "url": url, "handle": header(&first, "electric-handle")? }));
     }
-    let open = json!({ "type": "open", "shapes": shapes });
+    let (position, check) = cursor.split_once('_').context("no witness")?;
+    let open = json!({ "type": "open", "cursor": position, "cursor_check": check.parse::<u64>()?, "shapes": shapes });
     match target.interface {
         Interface::LongPoll => loop {
             arrived.add_permits(1);
@@ -138,7 +139,7 @@ async fn request(socket: &mut impl Socket, line: &str, headers: &str, body: &str
 
 async fn read_until(socket: &mut impl Socket, word: &str) -> Result<String> {
     let mut bytes = Vec::with_capacity(2048);
-    while !String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(512)..]).contains(word) {
+    while !String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(4096)..]).contains(word) {
         ensure!(socket.read_buf(&mut bytes).await? > 0, "the server hung up");
         ensure!(!bytes.starts_with(b"HTTP/1.1 5"), "the server is not ready");
     }
