@@ -39,3 +39,39 @@ Between them goes a `Warrant`. The settings that shape a response go with each r
 - If no serve node can take it for 10 s, it is disconnected, even while no node hears the log.
 - After a handover, a channel's next checkpoint names its members in `joined` again.
 
+
+## Measurements
+
+These are single runs of `fan_out --clients 3000 --rounds 100` on a 32-core VM at a load of 100 to 190, so they count CPU time and memory and no latency. "Before" is `4bf6f264`. The node behind an edge is in brackets. A bare loop of writes took 8.4 to 9.1 µs.
+
+| clients | KiB for each, before | after | µs for each delivery, before | after |
+|---|---|---|---|---|
+| event streams of one subscription, edge with TLS | 12.6 (4.2) | 14.1 (11.7) | 13.8 (1.3) | 14.8 (2.9) |
+| WebSockets of one subscription, edge with TLS | 13.0 (3.6) | 15.2 (9.2) | 15.9 (0.9) | 13.7 (4.6) |
+| event streams of 3,000 subscriptions, edge with TLS | 18.6 (21.6) | 14.5 (23.1) | 18.2 (3.2) | 14.9 (9.4) |
+| long polls, edge | 7.5 (5.2) | 10.5 (12.7) | 39.5 (1.7) | 54.5 (33.5) |
+| event streams, one process | 5.5 | 10.6 | 9.5 | 10.7 |
+| WebSockets, one process | 6.2 | 10.7 | 13.9 | 15.4 |
+
+An edge meets the aim of 17 µs for a write, and misses that of 12 KiB for a connection. What it costs no longer depends on what its clients ask for. But the work has moved and not shrunk: a crowd on one subscription costs more in all than it did, and a long poll twice as much. Its profile is flat, with 13% in the allocator.
+
+One short run of Kestrel's `--mix screens` for each build, with two serve nodes and two edges, was void for want of CPU. No client of the new build saw a wrong row. The edges went from 0.21 to 0.10 core and the serve nodes from 0.34 to 0.47. When a serve node was killed no connection was lost, and the slowest change took 774 ms. The new build's clients gave up 1,072 channels as silent, because a starved worker sent no heartbeats. An edge now sends them itself, which has not been measured again.
+
+## What went wrong
+
+- Raising the peer protocol's version stopped a released producer from talking to the new nodes. The version is unchanged, and edges and serve nodes must be upgraded together.
+- A handover could go to a node that was up but could not answer, and the client got a 503. Such nodes are now ranked last, and a 503 after a handover is tried elsewhere.
+- An edge that was paused lost all its links at once, and refused the clients that resumed before it had a new one. They now wait for it.
+- The code did not shrink. `serve` lost 3,100 lines and `http` gained 3,400.
+
+## What is left
+
+- **The gates of failover are not measured**: 75,000 channels current within 2 s of a kill, and event streams within 1 s.
+- **Memory.** A connection in one process costs 4.5 KiB more than it did, which is probably over the limit of the `channels` benchmark.
+- **Long polls.** Each poll sends its warrant and settings again. A conversation that lasts as long as the client's connection would send them once.
+- **Several workers.** `Workers` has one. With more, `edition()` must be the newest of all.
+- **Accounts.** The link's work is charged to no `Account`.
+- **Balance.** Placement is by hash, zone and a node's condition, and not by its load. Nothing yet moves conversations off a slow node, and no test upgrades from one build of the link to another.
+- A compressed channel over `POST` gets no heartbeats from its edge.
+- A user's time filters are counted on the serve node, apart from the filters that the edge counts.
+- The simulation sends channels and the screens' requests through edges, but no event streams.
