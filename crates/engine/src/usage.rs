@@ -1,6 +1,6 @@
-//! The [limits](crate::tuning::Limits) are a node's, and its engines share them.
+//! The limits are a node's, and its engines share them.
 //!
-//! Each engine is [told](crate::interface::Input::Others) now and then what the others take, and may have the rest. So one engine can
+//! Each engine is told now and then what the others take, and may have the rest. So one engine can
 //! have all of a limit, if it is the only one that needs it. What an engine can give back, it gives back until each of the
 //! others could have an equal share.
 
