@@ -25,7 +25,7 @@ pub(super) struct Load {
 }
 
 pub(super) struct Placement {
-    /// [`crate::Config::worker_subscriptions`].
+    /// [`crate::config::Config::worker_subscriptions`].
     step: usize,
     /// Past this many, a user is not remembered, and may next be put elsewhere.
     most_seats: usize,
