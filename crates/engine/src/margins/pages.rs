@@ -109,7 +109,7 @@ impl Pages {
             waiters: vec![waiter],
         });
         self.under_way.insert(request, id);
-        (page, Task { plan, job: Job::Page(id), ..waiter })
+        (page, Task { plan, job: Job::Page(id) })
     }
 
     /// Keeps a page that needed no read, for others who ask for it.
