@@ -75,16 +75,16 @@ That is 0.5 to 0.8 µs a commit, for one plan and rows of three integers. Nothin
 
 ### From two workers to eight
 
-The load is fixed, and a delivery is one event for one client. Each batch has 312 commits, of which 62 change a task and one moves a project. There were two runs.
+The load is fixed, and a delivery is one event for one client. Each batch has 312 commits, of which 62 change a task and one moves a project. There were three runs.
 
 | thousands a second | two workers | eight | ratio |
 |---|--:|--:|--:|
 | Openings, in all three layouts | 6.6–11.2 | 38–44 | 3.6–6.2 |
-| Deliveries, with each team of 8 on one worker | 407, 305 | 1,140, 992 | 2.8, 3.3 |
-| Deliveries, with teams of 64 spread over the workers | 879, 624 | 2,178, 1,994 | 2.5, 3.2 |
-| Deliveries, with teams of 8 spread over the workers | 334, 297 | 625, 535 | **1.9, 1.8** |
+| Deliveries, with each team of 8 on one worker | 407, 305, 339 | 1,140, 992, 1,286 | 2.8, 3.3, 3.8 |
+| Deliveries, with teams of 64 spread over the workers | 879, 624, 936 | 2,178, 1,994, 1,935 | 2.5, 3.2, 2.1 |
+| Deliveries, with teams of 8 spread over the workers | 334, 297, 281 | 625, 535, 522 | **1.9, 1.8, 1.9** |
 
-The second run's figures for two workers were taken while the machine was busier, which flatters its ratios. Go by the first: **openings gain 3.6 to 4.0 times, and deliveries miss the aim of three.**
+The later runs' figures for two workers were taken while the machine was busier, which flatters most of their ratios. Go by the first: **openings gain 3.6 to 4.0 times, and deliveries miss the aim of three.**
 
 Every worker sifts every change. It also makes a candidate and routes it, and locates a move, if any of its users is concerned. With one member of a team on each worker, none of that is shared, and a delivery costs 12 µs in place of 6. In a profile of that case, routing had 22% of a worker, sifting 9%, locating 9% and candidates 7%, mostly in waits for memory. The clients here cost almost nothing, whereas real ones also frame each delivery, and that divides evenly. With 20 µs more for each, the worst row would gain about 3.2 times. That is an estimate. Placing colleagues on one worker, by the key that will place them on nodes, gives the second row.
 
