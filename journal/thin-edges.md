@@ -49,11 +49,12 @@ These are single runs of `fan_out --clients 3000 --rounds 100` on a 32-core VM a
 | event streams of one subscription, edge with TLS | 12.6 (4.2) | 14.1 (11.7) | 13.8 (1.3) | 14.8 (2.9) |
 | WebSockets of one subscription, edge with TLS | 13.0 (3.6) | 15.2 (9.2) | 15.9 (0.9) | 13.7 (4.6) |
 | event streams of 3,000 subscriptions, edge with TLS | 18.6 (21.6) | 14.5 (23.1) | 18.2 (3.2) | 14.9 (9.4) |
+| channels of 12 shapes, 3,000 subscriptions, edge with TLS | 67.2 (49.8) | 22.5 (48.3) | 38.2 (11.9) | 13.8 (14.6) |
 | long polls, edge | 7.5 (5.2) | 10.5 (12.7) | 39.5 (1.7) | 54.5 (33.5) |
 | event streams, one process | 5.5 | 10.6 | 9.5 | 10.7 |
 | WebSockets, one process | 6.2 | 10.7 | 13.9 | 15.4 |
 
-An edge meets the aim of 17 µs for a write, and misses that of 12 KiB for a connection. What it costs no longer depends on what its clients ask for. But the work has moved and not shrunk: a crowd on one subscription costs more in all than it did, and a long poll twice as much. Its profile is flat, with 13% in the allocator.
+An edge meets the aim of 17 µs for a write, and misses that of 12 KiB for a connection. A channel of twelve shapes costs it a third of what it did, and the two nodes together 28 µs for 50. But a crowd on one subscription costs more in all than it did, and a long poll twice as much. Its profile is flat, with 13% in the allocator.
 
 One short run of Kestrel's `--mix screens` for each build, with two serve nodes and two edges, was void for want of CPU. No client of the new build saw a wrong row. The edges went from 0.21 to 0.10 core and the serve nodes from 0.34 to 0.47. When a serve node was killed no connection was lost, and the slowest change took 774 ms. The new build's clients gave up 1,072 channels as silent, because a starved worker sent no heartbeats. An edge now sends them itself, which has not been measured again.
 
@@ -67,6 +68,7 @@ One short run of Kestrel's `--mix screens` for each build, with two serve nodes 
 ## What is left
 
 - **The gates of failover are not measured**: 75,000 channels current within 2 s of a kill, and event streams within 1 s.
+- **No test guards the rule that a channel is not handed over while its client has changes kept aside** (`Session`'s `kept_aside`). A planted bug that dropped it survived 600 seeds of `faults`, 150 of `screens` and the tests of edges, and was taken out again. It needs a kill between the writes of a large transaction, and then the bug should go back in.
 - **Memory.** A connection in one process costs 4.5 KiB more than it did, which is probably over the limit of the `channels` benchmark.
 - **Long polls.** Each poll sends its warrant and settings again. A conversation that lasts as long as the client's connection would send them once.
 - **Several workers.** `Workers` has one. With more, `edition()` must be the newest of all.

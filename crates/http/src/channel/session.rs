@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use hyper::StatusCode;
 use smallvec::SmallVec;
-use sv_model::{Position, planted};
+use sv_model::Position;
 use sv_serve::{
     Changes, Channel, ChannelShape, Checkpoint, Event, Handle, KeptShape, Received, Refusal, Resumption,
     ShapeId, Update,
@@ -91,9 +91,7 @@ impl Output {
             let is_last = writes.peek().is_none();
             self.mark.standing = match frames.last() {
                 Some(NodeFrame::Closed(_) | NodeFrame::Part { is_last: false, .. }) => Standing::Torn,
-                _ if is_last && (self.kept_aside.is_empty() || planted!("handover-inside-a-transaction")) => {
-                    Standing::Resumable
-                }
+                _ if is_last && self.kept_aside.is_empty() => Standing::Resumable,
                 _ => Standing::Unfinished,
             };
             let bytes = encode(&{ frames }, self.encoding, &mut self.mark.gzip);
