@@ -87,20 +87,35 @@ impl<'a> Array<'a> {
     }
 
     pub fn print(&self, element: &Ty) -> String {
-        let mut items: Vec<String> = (self.items.iter())
-            .map(|item| match item.print(element) {
-                Some(text) => format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")),
-                None => "NULL".into(),
-            })
-            .collect();
-        for dimension in self.dimensions.iter().rev() {
-            items = items.chunks(dimension.length).map(|chunk| format!("{{{}}}", chunk.join(","))).collect();
+        if self.items.is_empty() {
+            return "{}".into();
         }
         let mut text = String::new();
         for Dimension { first, length } in &self.dimensions {
             let _ = write!(text, "[{first}:{}]", i64::from(*first) + *length as i64 - 1);
         }
-        items.pop().map_or("{}".into(), |braces| format!("{text}={braces}"))
+        // How many pairs of braces begin at an item, which is how many end just before it.
+        let braces = |place: usize| {
+            let mut span = 1;
+            let ends_span = |it: &&Dimension| {
+                span *= it.length;
+                place.is_multiple_of(span)
+            };
+            self.dimensions.iter().rev().take_while(ends_span).count()
+        };
+        for (place, item) in self.items.iter().enumerate() {
+            text.push(if place == 0 { '=' } else { ',' });
+            text.extend(std::iter::repeat_n('{', braces(place)));
+            match item.print(element) {
+                Some(item) if item.contains(['\\', '"']) => {
+                    text.extend(["\"", &item.replace('\\', "\\\\").replace('"', "\\\""), "\""])
+                }
+                Some(item) => text.extend(["\"", &item, "\""]),
+                None => text.push_str("NULL"),
+            }
+            text.extend(std::iter::repeat_n('}', braces(place + 1)));
+        }
+        text
     }
 
     pub fn compare_in(&self, other: &Array<'_>, order: &TextOrder) -> Ordering {
