@@ -133,6 +133,11 @@ impl Unverified<'_> {
     /// The claims, if this key has signed them.
     pub fn claims(&self, key: &Key) -> Option<Value> {
         key.verify(self.algorithm, self.message.as_bytes(), &decode(self.proof)?)?;
+        self.unchecked_claims()
+    }
+
+    /// Only for a token that has been verified before.
+    pub fn unchecked_claims(&self) -> Option<Value> {
         let payload = decode(self.payload)?;
         serde_json::from_slice::<Unrepeated>(&payload).ok()?;
         serde_json::from_slice(&payload).ok()

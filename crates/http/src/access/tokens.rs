@@ -1,6 +1,6 @@
 //! Verifies JSON Web Tokens: keeps the issuer's keys, and checks the claims of a token that one of them has signed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -26,8 +26,10 @@ const MIN_REFRESH: Duration = Duration::from_secs(2);
 /// Requests that may wait for the JWKS at once. Anyone can make one wait, and the rest are told to try again.
 const MAX_WAITING: usize = 256;
 const FETCH_TIME: Duration = Duration::from_secs(5);
-/// When the tokens that are known to be good have had this much text, all are forgotten.
-const VERIFIED_TOKEN_BYTES: usize = 1 << 20;
+/// When this many tokens are known to be good, all are forgotten.
+const MAX_VERIFIED: usize = 100_000;
+/// When the tokens whose claims are kept have had this much text, those claims are forgotten.
+const CLAIMS_BYTES: usize = 1 << 20;
 const MAX_KEY_ID_BYTES: usize = 1024;
 const MAX_JWKS_BYTES: u64 = 1 << 20;
 /// The leeway on `nbf`, for an issuer whose clock is ahead. There is none on `exp`.
@@ -61,10 +63,12 @@ pub struct Keys {
     verified: RwLock<Verified>,
 }
 
-/// The claims of the tokens that one set of keys has verified, by each token's hash. A screen opens many queries with one.
+/// The hashes of the tokens that one set of keys has verified. A channel goes on adding queries with one for as long as it
+/// lasts. A screen's queries come together, so the claims of the latest tokens are kept too.
 #[derive(Default)]
 struct Verified {
     keys: Arc<[VerifyingKey]>,
+    tokens: HashSet<blake3::Hash>,
     claims: HashMap<blake3::Hash, Arc<Claims>>,
     token_bytes: usize,
 }
@@ -117,13 +121,21 @@ impl Keys {
             .cloned()
     }
 
+    fn has_verified(&self, KeySet { keys, .. }: &KeySet, token: &blake3::Hash) -> bool {
+        let verified = self.verified.read();
+        Arc::ptr_eq(&verified.keys, keys) && verified.tokens.contains(token)
+    }
+
     fn remember(&self, KeySet { keys, .. }: &KeySet, token: &str, all: Value) -> Arc<Claims> {
         let (claims, hash) =
             (Arc::new(Claims { all, first_seen: now() as u32 }), blake3::hash(token.as_bytes()));
         let mut verified = self.verified.write();
-        if !Arc::ptr_eq(&verified.keys, keys) || verified.token_bytes > VERIFIED_TOKEN_BYTES {
+        if !Arc::ptr_eq(&verified.keys, keys) || verified.tokens.len() >= MAX_VERIFIED {
             *verified = Verified { keys: keys.clone(), ..Verified::default() };
+        } else if verified.token_bytes > CLAIMS_BYTES {
+            (verified.claims, verified.token_bytes) = Default::default();
         }
+        verified.tokens.insert(hash);
         verified.token_bytes += token.len();
         verified.claims.insert(hash, claims.clone());
         claims
@@ -205,7 +217,8 @@ fn refused(reason: &str) -> Problem {
 
 impl Tokens {
     pub(super) async fn verify(&self, token: &str) -> Result<Token, Problem> {
-        if let Some(claims) = self.keys.known_claims(&blake3::hash(token.as_bytes())) {
+        let hash = blake3::hash(token.as_bytes());
+        if let Some(claims) = self.keys.known_claims(&hash) {
             return read_claims(claims);
         }
         let unverified = Unverified::parse(token).ok_or_else(|| refused("is not a signed JWT"))?;
@@ -216,7 +229,8 @@ impl Tokens {
         let mut current = self.keys.current.clone();
         let mut keys = current.borrow_and_update().clone();
         let signed = |keys: &KeySet| keys.for_id(id.as_ref()).find_map(|it| unverified.claims(&it.key));
-        let mut claims = signed(&keys);
+        let mut claims =
+            if self.keys.has_verified(&keys, &hash) { unverified.unchecked_claims() } else { signed(&keys) };
         // The issuer may have just rotated its keys, and need not have given the new one an id of its own.
         if claims.is_none()
             && let Some(renewed) = self.keys.renewed(current).await?
@@ -281,4 +295,39 @@ fn read_claims(claims: Arc<Claims>) -> Result<Token, Problem> {
         _ => return Err(refused("has no `sub`")),
     };
     Ok(Token { user, expiry: Instant::now() + Duration::from_secs_f64(left), claims })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    const SECRETS: [&str; 2] =
+        ["the-first-secret-of-thirty-two-bytes", "the-other-secret-of-thirty-two-bytes"];
+
+    fn token(user: usize, secret: &str) -> String {
+        let claims = json!({ "sub": user, "exp": u32::MAX, "padding": "x".repeat(CLAIMS_BYTES / 16) });
+        let key = jsonwebtoken::EncodingKey::from_secret(secret.as_bytes()).unwrap();
+        jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_token_is_known_after_its_claims_have_gone_but_not_under_other_keys() {
+        let mut tokens = Tokens { keys: Keys::secret(SECRETS[0]).unwrap(), issuer: None, audience: None };
+        for user in 0..20 {
+            assert!(tokens.verify(&token(user, SECRETS[0])).await.is_ok());
+        }
+        let (first, keys) = (token(0, SECRETS[0]), tokens.keys.current.borrow().clone());
+        let hash = blake3::hash(first.as_bytes());
+        assert!(tokens.keys.known_claims(&hash).is_none() && tokens.keys.has_verified(&keys, &hash));
+        assert!(tokens.verify(&first).await.is_ok_and(|token| token.user == "0"));
+        for _ in 0..2 {
+            assert!(tokens.verify(&token(0, SECRETS[1])).await.is_err());
+        }
+        tokens.keys.current = Keys::secret(SECRETS[1]).unwrap().current;
+        for user in [0, 1] {
+            assert!(tokens.verify(&token(user, SECRETS[0])).await.is_err());
+        }
+    }
 }
