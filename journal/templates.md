@@ -48,9 +48,42 @@ A recipe gives up, and the query is planned as before, if a list has a NULL or o
 | `id = ANY($1)`, with 100 ids | 122 | 126 | 46 | 2.1 | 9,500 |
 | a range, with no named shape | 21 | 23 | 2.5 | 0.2 | 6,600 |
 
-The floor is about 1 µs, for the three to six BLAKE3 hashes that handles fix. A list costs 0.45 µs an item, because its text is parsed, printed and parsed again, as in planning.
+The floor is about 1 µs, for the three to six BLAKE3 hashes that handles fix. A list cost 0.45 µs an item, because its text is parsed, printed and parsed again, as in planning. Printing was a third of its instructions, and now writes to one string.
+
+`cargo bench -p sv-http -- 1500 lenses` opens six queries on each of 1,500 channels, and resumes them on a second node. It counts the CPU time of the whole process, with the client, the engine and an allocator that counts bytes. The three variants were one binary with temporary switches, run in turn three times at a load average of about 100.
+
+| µs for each query | `add` | resume |
+|---|--:|--:|
+| no templates | 783, 888, 767 | 1,122, 1,016, 870 |
+| templates | 199, 158, 129 | 152, 135, 109 |
+| and the rule's terms remembered | 161, 123, 107 | 126, 148, 127 |
+
+A resume sends no rule, so the last two figures of that column show the noise. The gain is several plannings' worth, because a narrowed query is planned at each of its admissions, and again if it gives up its lens. Without lenses, templates alone gave 173 and 137 µs in one run, and no baseline was measured.
+
+Lexing the named shape's filter for each page's `rule` was a surprise: 7.4% of all samples, and 0.8% afterwards. A token's claims were already remembered, but only for the last 1 MiB of tokens, so a busy node verified a channel's token again at each navigation. It now also remembers the hashes of 100,000 tokens, and then only decodes the claims. That gain was not measured.
 
 ## How it is tested
 
 - A debug build plans each query that a template has answered, and compares the two. So do all the simulations.
 - [A random test](../crates/query/tests/query/recipes.rs) gives each text 16 sets of awkward values, with claims, narrowing, windows, aggregates and relations. Every recipe that accepts a set must agree with planning. It passed on 15,000 texts.
+- Each of 22 checks in the recorder was switched off in turn, in a scratch copy. The first tests noticed 17. Fixed cases were added for the other five: the bounds on a list, on the parameters' bytes and on the constants' bytes, a trimmed item, and a route with the keys of a path. The test that was meant for the bounds had passed because its recipes gave up for other reasons. The bounds on a filter's weight and on an aggregate's lists, and the check of `_` in `SQL_ASCII`, have no such test.
+- The planted bug `template-outlives-its-catalog` is caught by one seed of `streams` in two.
+
+## What is left
+
+The aim was 10 µs from a URL to a plan and a holder. **It was missed:** in the benchmark above, authorizing takes about 19 µs, and all of a query's uses of templates 17. These are shares of its samples with lenses, where the whole was 136 µs for a query, and some overlap. No one function is worth much, and most of the rest needs a change in how the callers are arranged.
+
+| % | what | what to do |
+|--:|---|---|
+| 12 | `Templates::bind` | It runs for each `Serve::subscribe`, and again in `make` if the query gives up its lens. Pass the `Planned` on, and admit once. |
+| 7 | `Admission::meter` | It subscribes only to ask `has_clients_time`, and on a resume admits a second time to load the views. Do both on the subscription of the real admission. |
+| 7 | `KeptShape` | `Member` and `Narrowed` each compress the shape, and each admission unpacks it. Keep one. |
+| 5 | building the `Shape`, `name_of` | See below. |
+| 2 | `revised_at`, in `is_outdated` and elsewhere | It walks the plan's columns at each `find`. It can change only with the catalog. |
+| 2 | `Holder` | Four hashes that handles fix. `Cipher::sign` and `Dictionaries::keep` encode into a vector that grows from nothing, so give them one of 1 KiB, as `sv_query::digest` has. |
+| 2 | the token | One real verification for six queries. |
+| 1 | quotas and `footprint` | `hold_filter` and `count_shape` scan the user's lists, and `footprint` scans the filter. |
+
+The root of most of these is that a `Shape` holds its texts, so about 500 bytes are copied, encoded or hashed a dozen times for each query. A `Shape` that was an `Arc` of its text, with that text's digest, and its own values would replace `KeptShape`, `Shape::text`, the cache of rules and most of `name_of`. It would also be what a query keeps, where the benchmark now holds 3.8 KB for each, of which `Member` and `Grant` were not reduced. It touches every crate that builds a shape, so it was not begun.
+
+In a wave of one new text, every query that arrives while the first still waits for its arrangements or leases is planned too.

@@ -295,20 +295,37 @@ fn what_applications_write_is_planned_once() {
     }
 }
 
+/// Random values seldom meet these bounds and coincidences. The first values of each text give a recipe.
 #[test]
-fn values_that_are_too_large_together_are_left_to_planning() {
-    let catalog = catalog(0);
-    let nested = (0..5).fold("$1".to_string(), |inner, _| format!("CASE WHEN t = {inner} THEN b END::text"));
-    for filter in
-        [["t <> $1"; 40].join(" AND "), format!("{nested} = 't'"), "t = ANY(string_to_array($1, 'x'))".into()]
-    {
+fn a_recipe_gives_up_just_where_planning_takes_another_course() {
+    let catalog = catalog(u32::MAX.into());
+    let list =
+        |count: usize| format!("{{{}}}", Vec::from_iter((0..count).map(|it| it.to_string())).join(","));
+    let (subquery, often) =
+        ("i4 IN (SELECT x.id FROM x WHERE x.i8 = 1)", ["$1 IS NOT NULL"; 40].join(" AND "));
+    let cases = [
+        // A client's list is copied into the subquery only if it is short.
+        (subquery, "i4 = ANY($1)", [list(1025), list(1024)]),
+        ("i4 = 1", "tags && $1", ["{ab}".into(), "{\"ab \"}".into()]),
+        ("i4 = 1", &often, ["x".into(), "x".repeat(8 << 10)]),
+        ("i4 = 1", "t <> ALL(string_to_array($1, 'x'))", ["1x2".into(), list(1000).replace(',', "x")]),
+    ];
+    for (own, of_client, values) in cases {
         let mut templates = Templates::new(&catalog, KeyChoice::Any);
-        let mut ask = |bytes: usize| {
-            let (filter, params) = (Some(filter.clone()), [(1, "x".repeat(bytes))].into());
+        let mut ask = |value: &String| {
+            let (filter, params) = (Some(of_client.into()), [(1, value.clone())].into());
             let narrowing = Some(Narrowing { filter, params, queryable_columns: None }.into());
-            templates.ask(&Shape { narrowing, ..schema::shape("a", "i4 = 1", &[]) })
+            templates.ask(&Shape { narrowing, ..schema::shape("a", own, &[]) })
         };
-        assert!(Vec::from_iter((0..20).map(|power| ask(1 << power))).last().unwrap().is_err(), "{filter}");
+        assert_eq!(ask(&values[0]), Ok(false), "{of_client}");
+        _ = ask(&values[1]);
+    }
+    // The access path has the claim's key and the route has the request's, which may be the same.
+    let mut templates = Templates::new(&catalog, KeyChoice::Any);
+    for requested in ["1", "2"] {
+        let shape = schema::shape("a", "i4 = $1 AND i4 = $2 AND i8 = $2", &[requested, "1"]);
+        let origins = [(1, Origin::Client), (2, Origin::Claim)].into();
+        assert_eq!(templates.ask(&Shape { origins, ..shape }), Ok(false));
     }
 }
 
