@@ -28,4 +28,4 @@ A second model changed arrays of up to 300 members on a real node, in descending
 
 ## Since then
 
-[The row cache](../row-cache.md) has replaced that code. All the groups share one copy of the change, so none is dropped. The tests are `a_change_to_a_row_with_many_members_is_kept_once_for_all_of_them` in `crates/serve/tests/serve/cached_groups.rs`, and `the_groups_of_a_row_with_many_members_share_its_change` in `crates/rows/tests/rows/fills.rs`.
+[The row cache](../row-cache.md) has replaced that code. All the groups share one copy of the row and of the change, so none is dropped. The tests are `a_change_to_a_row_with_many_members_is_kept_once_for_all_of_them` in `crates/serve/tests/serve/cached_groups.rs`, and `the_groups_of_a_row_with_many_members_share_it_and_its_changes` in `crates/rows/tests/rows/fills.rs`.

@@ -222,27 +222,27 @@ impl Fill {
         let builder =
             |done: usize| self.rowless.get(done).map(|it| Builder::new(it.arranged.by_primary_key.clone()));
         let (mut done, mut current, mut charge) = (0, builder(0)?, memory.reserve(self.demand, 0)?);
-        let (mut fetched_bytes, mut turn) = (0, None);
+        let (mut earlier_bytes, mut own_bytes, mut turn) = (0, 0, None);
         loop {
             let mut items = page.items.into_iter().peekable();
             loop {
                 while let Some(row) =
                     items.next_if(|item| item.group as usize == done).and_then(|item| item.new)
                 {
-                    fetched_bytes += row.encoded().len();
-                    current.push(row);
+                    own_bytes += row.encoded().len();
+                    current.push(self.rowless[done].arranged.keep(row, self.demand, memory)?);
                 }
                 if page.more.as_ref().is_some_and(|more| more.group <= self.rowless[done].group) {
                     break;
                 }
                 charge.record(0);
                 self.install(&self.rowless[done], current);
-                done += 1;
+                (done, earlier_bytes, own_bytes) = (done + 1, earlier_bytes + own_bytes, 0);
                 current = builder(done)?;
             }
             let has_room = charge.resize(current.bytes()).is_ok() && memory.has_room(self.demand);
-            if fetched_bytes > memory.fill_bytes(self.demand)
-                || !has_room && current.bytes() > memory.page_bytes()
+            if earlier_bytes + own_bytes > memory.fill_bytes(self.demand)
+                || !has_room && own_bytes > memory.page_bytes()
             {
                 self.rowless[done].state.lock().clear(Phase::TooLarge);
                 return None;

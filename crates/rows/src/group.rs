@@ -16,6 +16,7 @@ use crate::memory::{ARC_BYTES, Demand, Memory, SHARING_BYTES};
 use crate::rows::Rows;
 use crate::sorted::By;
 use crate::underway::Underway;
+use crate::wide_rows::WideRows;
 
 /// A reader finds no more changes than this that are yet to be applied, unless they came in bulk.
 pub(crate) const MOST_PENDING: usize = 32;
@@ -28,6 +29,7 @@ pub(crate) struct Arranged {
     pub table: Arc<Table>,
     pub by: KeySpec,
     pub by_primary_key: Arc<By>,
+    wide_rows: WideRows,
     /// The writer has given its groups all the changes up to this position.
     frontier: AtomicU64,
     has_ended: AtomicBool,
@@ -36,7 +38,13 @@ pub(crate) struct Arranged {
 impl Arranged {
     pub fn new(history: SourceHistory, table: Arc<Table>, by: KeySpec, frontier: Position) -> Arranged {
         let by_primary_key = Arc::new(By::PrimaryKey(table.clone()));
-        Arranged { history, table, by, by_primary_key, frontier: frontier.0.into(), has_ended: false.into() }
+        let (wide_rows, has_ended) = Default::default();
+        Arranged { history, table, by, by_primary_key, wide_rows, frontier: frontier.0.into(), has_ended }
+    }
+
+    /// See [`WideRows::keep`].
+    pub fn keep(&self, row: Row, demand: Demand, memory: &Memory) -> Option<Row> {
+        self.wide_rows.keep(row, |bytes| memory.reserve(demand, bytes))
     }
 
     pub fn advance(&self, frontier: Position) {
@@ -218,11 +226,12 @@ impl State {
         self.charge.record(self.fixed_bytes);
     }
 
-    /// Adds a change from the log.
-    pub fn append(&mut self, logged: Logged) {
-        self.unread_bytes += logged.rows.charge.bytes();
+    /// Adds a change from the log, which so many groups share.
+    pub fn append(&mut self, logged: Logged, groups: usize) {
+        self.unread_bytes += size_of::<Logged>() + logged.rows.charge.bytes() / groups;
+        let fetched_bytes = self.bytes() + self.rows.as_ref().map_or(0, |rows| rows.base.slab.wide_bytes());
         // Following the group has now cost more than fetching it again would.
-        if self.unread_bytes > self.bytes().max(LEAST_UNREAD_BYTES) && self.fill.has_ended() {
+        if self.unread_bytes > fetched_bytes.max(LEAST_UNREAD_BYTES) && self.fill.has_ended() {
             return self.clear(Phase::Gone);
         }
         let is_full = self.changes.len() == self.changes.capacity();
@@ -233,7 +242,12 @@ impl State {
     }
 
     /// Applies changes to the rows until so many have been, or for about so much work. Returns the work.
-    pub fn apply(&mut self, count: usize, most_work: usize) -> usize {
+    pub fn apply(
+        &mut self,
+        count: usize,
+        most_work: usize,
+        (arranged, memory): (&Arranged, &Memory),
+    ) -> usize {
         let Some(rows) = self.rows.as_mut().filter(|_| self.applied < count && self.indexing.has_ended())
         else {
             return 0;
@@ -241,7 +255,10 @@ impl State {
         let mut work = 0;
         while self.applied < count && work < most_work {
             let Logged { rows: changed, are_inside, .. } = &self.changes[self.applied];
-            let row = changed.either();
+            let Some(row) = arranged.keep(changed.either(), self.demand, memory) else {
+                self.clear(Phase::Gone);
+                return work;
+            };
             work += rows.apply(&row, are_inside[1].then_some(&row));
             self.applied += 1;
         }

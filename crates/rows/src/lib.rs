@@ -28,5 +28,6 @@ mod steps;
 mod sweep;
 mod underway;
 mod view;
+mod wide_rows;
 
 pub use cache::{Config, RowCache};

@@ -182,23 +182,26 @@ impl Groups {
         let sides = [&change.old, &change.new]
             .map(|row| row.as_ref().map(|row| arranged.by.keys(row)).unwrap_or_default());
         let rows = ChangedRows::new([&change.old, &change.new], &self.memory);
-        for cached in held {
+        for cached in &held {
             let mut state = cached.state.lock();
             if state.phase == Phase::Followed && state.since.max(cached.added_at) < position {
                 let are_inside = sides.each_ref().map(|keys| keys.binary_search(&cached.group.key).is_ok());
                 match rows.clone() {
-                    Some(rows) => state.append(Logged { position, xid, rows, are_inside }),
+                    Some(rows) => state.append(Logged { position, xid, rows, are_inside }, held.len()),
                     None => state.clear(Phase::Gone),
                 }
                 let count = state.changes.len().saturating_sub(MOST_PENDING);
                 if *spare_work > 0 {
-                    *spare_work =
-                        spare_work.saturating_sub(state.apply(count, (*spare_work).min(WORK_PER_BATCH / 8)));
+                    *spare_work = spare_work.saturating_sub(state.apply(
+                        count,
+                        (*spare_work).min(WORK_PER_BATCH / 8),
+                        (arranged, &self.memory),
+                    ));
                 }
             }
             if state.phase == Phase::Gone {
                 drop(state);
-                self.remove(&cached);
+                self.remove(cached);
             }
         }
     }

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::memory::ARC_BYTES;
 use crate::slab::{BLOCK_ROWS, Slab};
 use crate::sorted::{By, Entry, LEAF_ROWS, Sorted};
+use crate::wide_rows::is_wide;
 
 /// Each index makes every change cost more. One beyond these must wait until another has been idle for so long.
 const MOST_INDEXES: usize = 16;
@@ -184,7 +185,8 @@ impl Builder {
     }
 
     pub fn bytes(&self) -> usize {
-        self.base.bytes() + self.waiting.iter().map(|row| row.encoded().len()).sum::<usize>()
+        self.base.bytes()
+            + self.waiting.iter().filter(|row| !is_wide(row)).map(|row| row.encoded().len()).sum::<usize>()
     }
 
     pub fn finish(mut self) -> Rows {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use sv_model::{Row, WIDE_VALUE_BYTES};
 
 use crate::memory::SHARING_BYTES;
+use crate::wide_rows::{HANDLE_BYTES, is_wide};
 
 pub(crate) type RowId = u32;
 
@@ -15,7 +16,7 @@ struct Block {
     /// The narrow rows, end to end.
     packed: Bytes,
     ends: [u16; BLOCK_ROWS],
-    /// Each wide row has memory of its own, so that a change to its neighbour does not copy it.
+    /// Each wide row has [memory of its own](crate::wide_rows), so that a change to its neighbour does not copy it.
     wide: Box<[(u8, Row)]>,
 }
 
@@ -27,8 +28,7 @@ impl Block {
             packed.extend_from_slice(narrow_part(row));
             *end = packed.len() as u16;
         }
-        let wide =
-            (0..).zip(rows).filter(|(_, row)| is_wide(row)).map(|(place, row)| (place, row.detached()));
+        let wide = (0..).zip(rows).filter(|(_, row)| is_wide(row)).map(|(place, row)| (place, row.clone()));
         Block { packed: packed.into(), ends, wide: wide.collect() }
     }
 
@@ -41,17 +41,15 @@ impl Block {
         self.packed = [&self.packed[..old.start], new, &self.packed[old.end..]].concat().into();
         self.ends[place..].iter_mut().for_each(|end| *end = *end - old.len() as u16 + new.len() as u16);
         let others = std::mem::take(&mut self.wide).into_iter().filter(|it| usize::from(it.0) != place);
-        self.wide = others.chain(is_wide(row).then(|| (place as u8, row.detached()))).collect();
+        self.wide = others.chain(is_wide(row).then(|| (place as u8, row.clone()))).collect();
     }
 
-    fn heap_bytes(&self) -> usize {
-        let wide = self.wide.iter().map(|it| size_of_val(it) + SHARING_BYTES + it.1.encoded().len());
-        SHARING_BYTES + self.packed.len() + wide.sum::<usize>()
+    /// What it takes, and the size of its wide rows, which are charged by themselves.
+    fn bytes(&self) -> [usize; 2] {
+        let own =
+            SHARING_BYTES + self.packed.len() + size_of_val(&*self.wide) + self.wide.len() * HANDLE_BYTES;
+        [own, self.wide.iter().map(|it| it.1.encoded().len()).sum()]
     }
-}
-
-fn is_wide(row: &Row) -> bool {
-    row.encoded().len() > WIDE_VALUE_BYTES
 }
 
 fn narrow_part(row: &Row) -> &[u8] {
@@ -65,7 +63,8 @@ pub(crate) struct Slab {
     end: RowId,
     /// The numbers of deleted rows.
     free: Vec<RowId>,
-    block_bytes: usize,
+    /// The sums of the blocks' [bytes](Block::bytes).
+    bytes: [usize; 2],
 }
 
 impl Slab {
@@ -81,7 +80,7 @@ impl Slab {
     pub fn push_block(&mut self, rows: &[Row]) -> std::ops::Range<RowId> {
         debug_assert!(rows.len() <= BLOCK_ROWS && self.end as usize == self.blocks.len() * BLOCK_ROWS);
         let block = Block::new(rows);
-        self.block_bytes += block.heap_bytes();
+        self.bytes = [0, 1].map(|kind| self.bytes[kind] + block.bytes()[kind]);
         self.blocks.push(block);
         self.end += rows.len() as RowId;
         self.end - rows.len() as RowId..self.end
@@ -123,14 +122,18 @@ impl Slab {
 
     pub fn set(&mut self, id: RowId, row: Option<&Row>) {
         let block = &mut self.blocks[id as usize / BLOCK_ROWS];
-        self.block_bytes -= block.heap_bytes();
+        let before = block.bytes();
         block.set(id as usize % BLOCK_ROWS, row.unwrap_or(&Row::default()));
-        self.block_bytes += block.heap_bytes();
+        self.bytes = [0, 1].map(|kind| self.bytes[kind] + block.bytes()[kind] - before[kind]);
         self.free.extend(row.is_none().then_some(id));
     }
 
+    pub fn wide_bytes(&self) -> usize {
+        self.bytes[1]
+    }
+
     pub fn heap_bytes(&self) -> usize {
-        self.block_bytes
+        self.bytes[0]
             + self.blocks.capacity() * size_of::<Block>()
             + self.free.capacity() * size_of::<RowId>()
     }

@@ -110,7 +110,7 @@ impl Question<'_> {
         (pending <= MOST_AT_ONCE || !is_move).then_some(())?;
         // While another reader has the rows, a change costs a copy of their list of blocks, so several are left to share that.
         if (pending > MOST_PENDING || !state.rows.as_ref()?.is_being_read())
-            && let work @ 1.. = state.apply(count, WORK_UNDER_LOCK)
+            && let work @ 1.. = state.apply(count, WORK_UNDER_LOCK, (&cached.arranged, self.memory))
         {
             return Some(Next::Rest(work));
         }

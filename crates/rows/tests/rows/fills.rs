@@ -144,15 +144,21 @@ async fn changes_are_kept_for_a_quarter_of_an_hour_and_through_new_statistics() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_groups_of_a_row_with_many_members_share_its_change() {
+async fn the_groups_of_a_row_with_many_members_share_it_and_its_changes() {
     let mut world = World::roomy();
-    let at = world.put([]);
-    world.narrowed.read(world.read(groups(1, 0..2000), Want::Rows { at })).await.unwrap();
-    let (chat, before) = (Task { members: (0..2000).collect(), ..Task::default() }, world.cache.bytes());
-    let at = world.put([chat.clone()]);
-    assert!(world.cache.bytes() - before < 2000 * chat.row().encoded().len() / 50);
-    let page = world.cache.read(world.read(groups(1, [7]), Want::Rows { at })).now_or_never();
-    assert_eq!(page.unwrap().unwrap().items[0].new, Some(chat.row()));
+    let chat = |status| Task { status, members: (0..1000).collect(), ..Task::default() };
+    let of =
+        |world: &World, member| world.read(groups(1, [member]), Want::Rows { at: world.mark.frontier() });
+    world.put([chat(0)]);
+    for member in 0..1000 {
+        world.narrowed.read(of(&world, member)).await.unwrap();
+    }
+    (1..=10).for_each(|status| _ = world.put([chat(status)]));
+    for member in 0..1000 {
+        let page = world.cache.read(of(&world, member)).now_or_never().unwrap().unwrap();
+        assert_eq!(page.items[0].new, Some(chat(10).row()));
+    }
+    assert!(world.cache.bytes() < 1000 * chat(0).row().encoded().len() / 2, "{}", world.cache.bytes());
 }
 
 /// An order of text that runs a function when it is next used.
