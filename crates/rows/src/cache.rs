@@ -87,6 +87,18 @@ impl RowCache {
         &self.shared.fills.groups
     }
 
+    /// Answers a read that needs no fill. A reader who must queue for the store need not queue for this.
+    pub async fn hit(&self, read: &Read) -> Option<Page> {
+        let groups = is_cacheable(read).then(|| self.find(read))??;
+        self.page(read, &groups).await.inspect(|_| self.shared.reads[0].increment(1))
+    }
+
+    fn demand(&self, read: &Read) -> Demand {
+        let is_narrowed =
+            self.fuel.is_some() || read.filter.is_some() && read.priority == Priority::FirstSync;
+        if is_narrowed { Demand::Constant } else { Demand::Occasional }
+    }
+
     /// The read's remaining groups, if they all have what it needs.
     fn find(&self, read: &Read) -> Option<Vec<Arc<Cached>>> {
         let groups = read.remaining_groups().1;
@@ -99,19 +111,16 @@ impl RowCache {
 
     /// It is `None` if the store must be asked.
     async fn answer(&self, read: &Read, filled_bytes: &mut u64) -> Result<Option<Page>, StoreError> {
-        let is_ordered = matches!(read.want, Want::Ordered { .. });
-        if !(1..=MOST_GROUPS).contains(&read.groups.len()) || is_ordered && read.after.is_some() {
+        if !is_cacheable(read) {
             return Ok(None);
         }
-        let is_narrowed =
-            self.fuel.is_some() || read.filter.is_some() && read.priority == Priority::FirstSync;
-        let demand = if is_narrowed { Demand::Constant } else { Demand::Occasional };
+        let demand = self.demand(read);
         // Live delivery waits for nothing but its own rows.
         let (may_wait, mut may_fill) = (read.after.is_none() && read.priority != Priority::Move, true);
         // It may wait for others, fill what is left, wait for the rest of that, and then answer.
         for is_last in [false, false, false, true] {
             if let Some(groups) = self.find(read) {
-                return Ok(self.page(read, demand, &groups).await);
+                return Ok(self.page(read, &groups).await);
             }
             match (may_wait && !is_last).then(|| self.shared.fills.begin(read, demand, may_fill)).flatten() {
                 Some(Filling::Begun(first_page)) => {
@@ -130,11 +139,11 @@ impl RowCache {
         Ok(None)
     }
 
-    async fn page(&self, read: &Read, demand: Demand, groups: &[Arc<Cached>]) -> Option<Page> {
+    async fn page(&self, read: &Read, groups: &[Arc<Cached>]) -> Option<Page> {
         let filter = read.filter.as_deref().zip(groups.first());
         let question = Question {
             read,
-            demand,
+            demand: self.demand(read),
             memory: &self.groups().memory,
             now: Instant::now(),
             order: if let Want::Ordered { range, .. } = &read.want { Some(&range.order) } else { None },
@@ -146,6 +155,11 @@ impl RowCache {
         let first = (read.groups.len() - groups.len()) as u32;
         pages::answer(&question, (first, groups), &mut Steps::new(self.fuel.as_ref())).await
     }
+}
+
+fn is_cacheable(read: &Read) -> bool {
+    let has_cursor_in_order = matches!(read.want, Want::Ordered { .. }) && read.after.is_some();
+    (1..=MOST_GROUPS).contains(&read.groups.len()) && !has_cursor_in_order
 }
 
 #[async_trait::async_trait]

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::{Mutex, RwLock};
 use sv_engine::{TICK, Usage};
 use sv_model::{Catalog, ColumnId, Epoch};
-use sv_ports::Store;
+use sv_rows::RowCache;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -48,7 +48,7 @@ impl std::ops::Deref for Node {
 }
 
 impl Node {
-    pub fn new(number: usize, front: Arc<Front>, rows: Arc<dyn Store>) -> Node {
+    pub fn new(number: usize, front: Arc<Front>, rows: RowCache) -> Node {
         let requests = Arc::<Requests>::default();
         Node {
             gateway: Gateway::new(rows, front.config.lease, front.large_rows.clone()),

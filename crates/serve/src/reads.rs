@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use sv_engine::{Engine, Map, ReadFailure, ReadId, ReadRequest, SubscriptionId};
+use sv_limits::Fuel;
 use sv_model::{Page, Priority, Row, SourceHistory, Want};
 use sv_ports::{Outage, Read, Reserved, Room, SharedReading, Store, StoreError, Tab, Turn, Turns};
+use sv_rows::RowCache;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,7 +39,8 @@ pub(crate) struct Finished {
 /// The store, with a bound on the reads of each priority that it is asked at once. Reads wait their turn here,
 /// and not at a store that is trying to catch up.
 pub(crate) struct Gateway {
-    store: Arc<dyn Store>,
+    /// It passes on to the store what it cannot answer.
+    rows: RowCache,
     lease: Duration,
     /// The second are for resumed windows' first rows. Those come one for each window, and any other read may be for a thousand
     /// subscriptions, which must not wait behind them all.
@@ -101,7 +104,7 @@ impl Reads {
                     payer.source_bytes.fetch_add(dropped.filled_bytes, Relaxed);
                 }
             };
-            let (outcome, room) = match gateway.read_within_room(read, charge).await {
+            let (outcome, room) = match gateway.read_within_room(&gateway.rows, read, charge).await {
                 Ok((page, Some(room))) if is_filtered_later => {
                     (Ok(carrying(page, limit_bytes, Some(room))), None)
                 }
@@ -149,7 +152,7 @@ fn carrying(mut page: Page, limit_bytes: usize, room: Reserved) -> Page {
 }
 
 impl Gateway {
-    pub fn new(store: Arc<dyn Store>, lease: Duration, large_rows: Arc<Room>) -> Arc<Gateway> {
+    pub fn new(rows: RowCache, lease: Duration, large_rows: Arc<Room>) -> Arc<Gateway> {
         let count = |priority| match priority {
             Priority::Move => 256,
             Priority::Resume | Priority::FirstSync => 128,
@@ -157,14 +160,14 @@ impl Gateway {
         };
         let turns = [Turns::new(count), Turns::new(count)];
         let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
-        Arc::new(Gateway { store, lease, turns, large_rows, is_out_of_reach })
+        Arc::new(Gateway { rows, lease, turns, large_rows, is_out_of_reach })
     }
 
     /// A read that a lens makes. The subscription is charged for any page that there was no room for.
-    pub async fn read_for_client(&self, read: Read, payer: &Shared) -> Result<Page, StoreError> {
+    pub async fn read_for_client(&self, read: Read, fuel: &Fuel, payer: &Shared) -> Result<Page, StoreError> {
         let charge = |dropped: Page| _ = payer.source_bytes.fetch_add(dropped.filled_bytes, Relaxed);
-        let limit_bytes = read.limit_bytes;
-        Ok(match self.read_within_room(read, charge).await? {
+        let (rows, limit_bytes) = (self.rows.for_narrowed_queries(fuel.clone()), read.limit_bytes);
+        Ok(match self.read_within_room(&rows, read, charge).await? {
             (page, None) => page,
             (page, room) => carrying(page, limit_bytes, room),
         })
@@ -174,27 +177,32 @@ impl Gateway {
     /// A page that there is no room for is given to `discard`.
     async fn read_within_room(
         &self,
+        rows: &RowCache,
         read: Read,
         discard: impl Fn(Page),
     ) -> Result<(Page, Reserved), StoreError> {
         if read.priority != Priority::FirstSync {
-            return Ok((self.read(read).await?, None));
+            return Ok((self.read(rows, &read).await?, None));
         }
         let large_bytes = |page: &Page| page.bytes_of_rows_over(LARGE_ROW_BYTES.max(read.limit_bytes));
         let wait =
             |reserving| async { timeout(QUEUE_TIME, reserving).await.map_err(|_| Outage::Overloaded.into()) };
-        self.large_rows.fit(|| self.read(read.clone()), large_bytes, discard, wait).await
+        self.large_rows.fit(|| self.read(rows, &read), large_bytes, discard, wait).await
     }
 
-    async fn read(&self, read: Read) -> Result<Page, StoreError> {
-        let _turn = self.turn(&read).await?;
+    async fn read(&self, rows: &RowCache, read: &Read) -> Result<Page, StoreError> {
+        // A hit does not wait behind the store's slow reads, and holds no turn while it waits for fuel.
+        if let Some(page) = rows.hit(read).await {
+            return Ok(page);
+        }
+        let _turn = self.turn(read).await?;
         if read.priority != Priority::Move {
-            return self.store.read(read).await;
+            return rows.read(read.clone()).await;
         }
         // On a node that is late, live delivery outwaits its lease. So a read that may have been lost is asked again.
         let mut patience = self.lease;
         loop {
-            match timeout(patience, self.store.read(read.clone())).await {
+            match timeout(patience, rows.read(read.clone())).await {
                 Ok(outcome) => return outcome,
                 Err(_) => patience *= 2,
             }
@@ -212,7 +220,7 @@ impl Gateway {
     }
 
     async fn classify(&self, error: &StoreError, began: Instant) -> ReadFailure {
-        let store = self.store.clone();
+        let store = self.rows.clone();
         let is_out_of_reach = self.is_out_of_reach.get(async move { store.is_out_of_reach().await });
         match error {
             StoreError::TooOld => ReadFailure::TooOld,
@@ -235,6 +243,7 @@ mod tests {
 
     use super::*;
     use crate::common::LARGE_ROWS_BYTES;
+    use crate::config::Config;
 
     struct HugeRow;
 
@@ -249,7 +258,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_first_sync_gets_no_huge_row_while_those_of_others_fill_the_room() {
-        let gateway = Gateway::new(Arc::new(HugeRow), QUEUE_TIME, Arc::new(Room::new(LARGE_ROWS_BYTES)));
+        let rows = Config::default().row_cache(Arc::new(HugeRow));
+        let gateway = Gateway::new(rows, QUEUE_TIME, Arc::new(Room::new(LARGE_ROWS_BYTES)));
         let charged = Cell::new(0);
         let read = |priority| {
             let read = Read {
@@ -264,7 +274,9 @@ mod tests {
                 filter: None,
                 columns: None,
             };
-            gateway.read_within_room(read, |dropped| charged.set(charged.get() + dropped.filled_bytes))
+            gateway.read_within_room(&gateway.rows, read, |dropped| {
+                charged.set(charged.get() + dropped.filled_bytes)
+            })
         };
         let (page, room) = read(Priority::FirstSync).await.unwrap();
         let row = carrying(page, 0, room).items.remove(0).new;

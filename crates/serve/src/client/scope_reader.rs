@@ -111,7 +111,8 @@ impl Source for ScopeReader<'_> {
             };
             // The node has ended every query that a migration up to `heard` has made wrong.
             self.client.is_open()?;
-            let read = async { Ok(self.narrowed.host.node.gateway.read_for_client(read, shared).await) };
+            let read =
+                async { Ok(self.narrowed.host.node.gateway.read_for_client(read, &self.fuel, shared).await) };
             match front.hearing.unless_let_go(read).await? {
                 Ok(page) => {
                     shared.source_bytes.fetch_add(page.filled_bytes, Relaxed);

@@ -15,6 +15,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_engine::{Part, TICK};
 use sv_ports::{Ingest, Log, Store};
+use sv_rows::RowCache;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -52,7 +53,7 @@ pub(crate) struct Worker {
 pub(crate) struct Workers {
     pub log: Arc<SharedLog>,
     common: Arc<Common>,
-    rows: Arc<dyn Store>,
+    rows: RowCache,
     /// The runtime of the node's own tasks.
     main: Handle,
     /// They are started in order, and never stopped.
@@ -75,7 +76,7 @@ impl Workers {
             ingest = Arc::new(Elsewhere(ingest, main.clone()));
         }
         let rows = config.row_cache(store.clone());
-        let (events, rows) = (rows.clone().hearing(log.follow(None)), Arc::new(rows));
+        let events = rows.clone().hearing(log.follow(None));
         let all = (0..config.workers).map(|_| OnceLock::new()).collect();
         let mut placement = Placement::new(config.worker_subscriptions, config.max_subscriptions);
         placement.measure(0, Load::default());

@@ -162,3 +162,19 @@ async fn a_change_to_a_row_with_many_members_is_kept_once_for_all_of_them() {
     }
     assert_eq!(world.0.lock().reads, 0, "a change was not kept");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lens_fills_its_groups_at_its_first_read_even_without_a_filter_that_the_cache_can_test() {
+    let world = kestrel();
+    world.commit((0..40).map(|id| put(TASKS, id, 1 + id % 2, id % 10)));
+    let serve = world.serve(Config { derives_narrowed_queries: true, ..Config::default() }).await;
+    let mut reads = Vec::new();
+    for assignee in [1, 2] {
+        let shape = Shape { window: None, ..newest(&format!("assignee + 0 = {assignee}")) };
+        let at = serve.subscribe(&shape).await.unwrap().head();
+        world.0.lock().reads = 0;
+        assert_eq!(ids(&serve, shape, at).await.len(), 4);
+        reads.push(world.0.lock().reads);
+    }
+    assert!(reads[0] > 0 && reads[1] == 0, "{reads:?}");
+}
