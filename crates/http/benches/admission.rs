@@ -13,7 +13,9 @@ use futures::StreamExt;
 use mimalloc::MiMalloc;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
-use sv_http::{Access, Config, Keys, LoadedShapes, LocalChannel, LocalChannels, ShapesInForce, Tokens};
+use sv_http::{
+    Access, Config, Keys, LoadedShapes, LocalChannel, LocalChannels, ShapesInForce, Tokens, Upstream, Workers,
+};
 use world::World;
 
 #[global_allocator]
@@ -61,8 +63,7 @@ fn token(user: u32) -> String {
 }
 
 async fn node(world: &Arc<World>) -> LocalChannels {
-    let derives_narrowed_queries = std::env::args().any(|it| it == "lenses");
-    let serve = world.serve(sv_serve::Config { derives_narrowed_queries, ..Default::default() }).await;
+    let serve = Upstream::Workers(Workers::start(world.serve(Default::default()).await, &config()));
     let shapes =
         Arc::new(ShapesInForce::new(LoadedShapes::first(SHAPES.into()).unwrap().into(), None, 1 << 30));
     shapes.follow(&serve);

@@ -27,7 +27,8 @@ pub struct Config {
     pub window_bytes: usize,
     /// The row cache, which by default takes whatever the account leaves. Tests lower it, to have the store read.
     pub cached_row_bytes: usize,
-    /// Whether narrowed queries are lenses on their named shapes. It is for tests and benchmarks.
+    /// Whether narrowed queries are lenses on their named shapes. Tests turn it off, to reach the engine's own way with
+    /// small data.
     pub derives_narrowed_queries: bool,
     /// The greatest limit that a window may have.
     pub max_window_rows: u32,
@@ -74,7 +75,7 @@ impl Default for Config {
             buffer_bytes,
             window_bytes,
             cached_row_bytes: usize::MAX,
-            derives_narrowed_queries: false,
+            derives_narrowed_queries: true,
             max_window_rows: 1000,
             max_subscriptions,
             recent_commits: 1 << 20,

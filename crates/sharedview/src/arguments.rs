@@ -325,9 +325,6 @@ pub struct LimitArguments {
     /// The greatest `limit` that a window may have.
     #[arg(long, env = "SHAREDVIEW_MAX_WINDOW_ROWS", value_name = "COUNT", default_value_t = 1000)]
     pub max_window_rows: u32,
-    /// For tests and benchmarks of lenses, until they become the default.
-    #[arg(long, env = "SHAREDVIEW_LENSES", hide = true, action = clap::ArgAction::Set, default_value_t = false)]
-    pub lenses: bool,
     /// The time between batches of the log at 50,000 commits a second or more. A longer one trades latency for CPU.
     #[arg(long, env = "SHAREDVIEW_BATCH_INTERVAL", value_name = "TIME", default_value = "25ms", value_parser = period)]
     pub batch_interval: Duration,

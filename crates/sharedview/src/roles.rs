@@ -140,7 +140,6 @@ pub fn serve_config(
         view_bytes: limits.view_bytes,
         buffer_bytes: limits.buffer_bytes,
         window_bytes: limits.window_bytes,
-        derives_narrowed_queries: limits.lenses,
         max_window_rows: limits.max_window_rows,
         max_subscriptions: limits.max_subscriptions,
         scans: access.tables.scan_policy()?,

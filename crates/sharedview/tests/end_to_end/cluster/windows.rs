@@ -98,7 +98,7 @@ async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through
         ]);
     }
     judge_under_writes(queries.clone(), with_shapes(&file), CUT).await?;
-    let engine = with_shapes(&file).engine.flag("--lenses", true);
+    let engine = with_shapes(&file).engine;
     judge_under_writes(queries, ClusterOptions { engine, ..small() }, DERIVED).await
 }
 
