@@ -5,7 +5,7 @@
 Electric's client can follow a shape's changes, and load rows only when a screen needs them: "the tasks of project 7", or "the next 20 by rank". Each such request is for a **subset**, which Electric calls a *subset snapshot*.
 TanStack DB's on-demand and progressive modes are built on subsets, as are `requestSnapshot` and `fetchSnapshot`.
 
-**Subsets are off by default, and get a 400,** because that client can then show wrong rows. Use [our client or its TanStack DB adapter](../../docs/client.md#tanstack-db), with a query for each screen, or a [window](../../docs/queries.md#windows). If you cannot move yet, start every serve node with `--electric-subsets`.
+**Subsets are off by default, and get a 400,** because that client can then show wrong rows. Use [our client or its TanStack DB adapter](../../docs/adapters.md#tanstack-db), with a query for each screen, or a [window](../../docs/queries.md#windows). If you cannot move yet, start every serve node with `--electric-subsets`.
 The code for subsets is frozen.
 
 ## What the flag risks
@@ -191,7 +191,7 @@ There are fewer reads than requests in the first and third rows because keys tha
 
 ## `pglite-sync`
 
-`@electric-sql/pglite-sync` 0.6.3 loses changes by bugs of its own, with any server, and no server can tell that it has. Use [our PGlite store](../../docs/client.md#pglite) instead.
+`@electric-sql/pglite-sync` 0.6.3 loses changes by bugs of its own, with any server, and no server can tell that it has. Use [our PGlite store](../../docs/adapters.md#pglite) instead.
 
 | when | what `pglite-sync` does | the result |
 |---|---|---|

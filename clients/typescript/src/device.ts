@@ -1,4 +1,4 @@
-// Saves a client's state on any device that can keep texts in transactions. docs/client.md is the manual.
+// Saves a client's state on any device that can keep texts in transactions. docs/offline.md is the manual.
 //
 //   device/keeper.ts, session.ts             whose rows they are, and whether this client leads
 //   device/format.ts, writer.ts              what is written, and when

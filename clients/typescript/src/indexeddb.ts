@@ -1,4 +1,4 @@
-// Saves a client's state in a browser, whose tabs then share one connection. docs/client.md is the manual.
+// Saves a client's state in a browser, whose tabs then share one connection. docs/offline.md is the manual.
 
 import { indexedDbRecords } from "./device/indexeddb.js"
 import { keep } from "./device/keeper.js"

@@ -1,4 +1,4 @@
-// A store that keeps the app's tables in PGlite equal to its queries. docs/client.md is the manual.
+// A store that keeps the app's tables in PGlite equal to its queries. docs/adapters.md is the manual.
 //
 // The app's tables may lack columns, or give them other types, so the client cannot resume from them. The store keeps
 // the client's state in tables of its own, and writes both in one transaction.

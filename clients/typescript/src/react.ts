@@ -1,6 +1,6 @@
 "use client"
 
-// Live queries in React components. docs/client.md is the manual.
+// Live queries in React components. docs/react.md is the manual.
 
 import type { ReactNode } from "react"
 import {

@@ -1,4 +1,4 @@
-// The API's side of optimistic writes, for node-postgres. docs/client.md gives the same steps for other languages.
+// The API's side of optimistic writes, for node-postgres. docs/writes.md gives the same steps for other languages.
 
 import { Refusal, type SentWrite } from "./writes/api.js"
 import { isDenial, isRejection, reasonFor, runHandler } from "./writes/handling.js"

@@ -1,4 +1,4 @@
-// Saves a client's state in SQLite, through any driver. docs/client.md is the manual.
+// Saves a client's state in SQLite, through any driver. docs/offline.md is the manual.
 
 import { type RunSql, sqlRecords } from "./device/sql.js"
 import { type DeviceStore, type DeviceStoreOptions, deviceStore } from "./device.js"

@@ -1,4 +1,4 @@
-// Collections of TanStack DB that follow queries, and change together. docs/client.md is the manual.
+// Collections of TanStack DB that follow queries, and change together. docs/adapters.md is the manual.
 
 import type { BaseCollectionConfig, CollectionConfig, SyncConfig } from "@tanstack/db"
 import type { Client, NamedQuery, Narrowing, ProxiedQuery, Row, TableQuery } from "./api.js"

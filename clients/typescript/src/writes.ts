@@ -1,4 +1,4 @@
-// Optimistic writes. docs/client.md is the manual.
+// Optimistic writes. docs/writes.md is the manual.
 //
 //   writes/pending.ts                        which writes are pending
 //   writes/author.ts, present.ts             whose they are

@@ -1,4 +1,4 @@
-// Optimistic writes as an app sees them. docs/client.md is the manual.
+// Optimistic writes as an app sees them. docs/writes.md is the manual.
 
 import type { ProxiedQuery, TableQuery } from "../api.js"
 import type { KeyOf, ParamsOf, RowOf, ShapeName } from "../shapes.js"

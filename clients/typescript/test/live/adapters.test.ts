@@ -85,7 +85,7 @@ describe("React", () => {
   })
 })
 
-/** As docs/client.md has it. */
+/** As docs/writes.md has it. */
 function reached(client: Client, position: bigint) {
   return new Promise<void>((resolve) => {
     const check = () => {
