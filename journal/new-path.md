@@ -83,13 +83,6 @@ The manual of `4bf6f264` gives the shapes, the keys of tokens and the quotas to 
 - **A user's first work in a round is free, and the rest queues.** A queue for all work would put a one-row change behind a storm. A free turn for each job would let one user with 1,000 queries take 1,000 turns.
 - **Collections that charge themselves were not built.** `Charged` weighs a whole value after each change, which is enough for the few kinds of state that the new code has.
 
-## Parts that are built and not yet in use
+## The parts
 
-These commits are in the history, through merges that left the files alone. So they must be cherry-picked, since a merge of them does nothing. Each has its own journal entry, and none has passed a whole run of the tests.
-
-| last commit | part | what stands in its way |
-|---|---|---|
-| `10956feb` | Thin edges and the link, in `thin-edges.md` | A long poll costs twice as much. Failover is not measured. Two tests are looser, and one rule of handovers has no test. |
-| `81f92152` | Workers that are whole engines, on most of those edges, in `whole-workers.md` | Deliveries scale only 1.8 to 3.8 times from two workers to eight. In one void run of screens, three deliveries were never made, for no known cause. |
-| `823e2f2e` | Remembered tokens, and the rest of `templates.md` | The gain is not measured. |
-| `d2b2c60d` | One copy of a wide row, and the lenses' fuel in the row cache, in `row-cache.md` | The gain is not measured. |
+All of them have run as one path since `a417de2c`. Each entry says what its part gained by itself, and what is left: [lenses](lenses.md), [the row cache](row-cache.md), [thin edges](thin-edges.md), [whole workers](whole-workers.md) and [templates](templates.md).
