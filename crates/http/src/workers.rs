@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::newcomers::PrimaryConfirmed;
 use crate::admission::{Admission, NodeMemory};
+use crate::channel::queueing::take_turn;
 use crate::channel::session::Session;
 use crate::config::Config;
 use crate::electric::answer::answer;
@@ -115,20 +116,23 @@ fn local_link(peer: Peer) -> (Arc<Link>, AbortOnDropHandle<()>) {
 /// Runs one conversation. Each part is boxed, so that it takes memory only for the one that it is in.
 async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Orders) {
     let mut standby = Standby::default();
-    let first = Box::pin(standby.run(&serve, &line, &mut orders)).await;
+    let mut first = Box::pin(standby.run(&serve, &line, &mut orders)).await;
+    match &mut first {
+        Some(Order::Open(start)) => Box::pin(take_turn(&serve, start, &line)).await,
+        Some(_) if standby.has_invited() => Box::pin(serve.arrivals().take_turn(1)).await,
+        _ => {}
+    }
+    drop(standby);
     let admission = |consent| {
         let (node, primary_confirmed) = (shared.node.clone(), shared.primary_confirmed.clone());
         Arc::new(Admission { serve, node, consent, primary_confirmed })
     };
     let last = match first {
         Some(Order::Answer(question)) => {
-            drop(standby);
             let memory = (admission(question.settings.consent), shared.shapes.clone());
             Box::pin(answer(memory, question, &line, orders)).await
         }
-        Some(Order::Open(start)) => {
-            Session::run(admission(start.consent), (start, standby), &line, orders).await
-        }
+        Some(Order::Open(start)) => Session::run(admission(start.consent), start, &line, orders).await,
         _ => Signal::Abort,
     };
     line.signal(last);

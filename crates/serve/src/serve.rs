@@ -22,7 +22,7 @@ use crate::refusal::Refusal;
 use crate::registry::{Paths, name_of};
 use crate::shared::Shared;
 use crate::subscription::Subscription;
-use crate::workers::{Seat, Worker, Workers};
+use crate::workers::{Arrivals, Seat, Worker, Workers};
 
 #[derive(Clone, Debug)]
 pub struct Status {
@@ -84,6 +84,10 @@ impl Serve {
     /// worker, but then each change wakes a second thread.
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
         self.own().runtime.spawn(task)
+    }
+
+    pub fn arrivals(&self) -> &Arrivals {
+        &self.own().arrivals
     }
 
     /// This worker's number, from zero.

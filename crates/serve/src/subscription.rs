@@ -230,6 +230,17 @@ impl Subscription {
         self.0.is_live()
     }
 
+    /// Returns once a client at the position may lack a change. It costs nothing until then, since it applies no lens.
+    pub async fn change_after(&self, position: Position) {
+        loop {
+            let changed = self.0.shared.changed.notified();
+            if !self.0.shared.tail.lock().has_nothing_after(position) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
     /// Makes a feed of the same shape go on from this subscription, if its tail has all that the feed lacks. The feed
     /// must also be where admission would let it move.
     pub(crate) fn take_over(&self, feed: &mut Feed) -> bool {

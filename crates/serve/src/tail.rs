@@ -112,6 +112,12 @@ impl Tail {
         self.since.is_some_and(|since| since <= progress.complete())
     }
 
+    pub fn has_nothing_after(&self, position: Position) -> bool {
+        let newest = self.deliveries.back().and_then(|(_, events)| events.last());
+        self.reaches_back_to(&Progress::Through(position))
+            && newest.is_none_or(|event| event.candidate.position <= position)
+    }
+
     /// The index of the first delivery that goes beyond the position.
     fn first_after(&self, position: Position) -> usize {
         let has = |(through, _): &Delivery| *through <= position;

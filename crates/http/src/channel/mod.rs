@@ -14,6 +14,7 @@ mod member;
 pub mod names;
 pub mod opening;
 pub mod post;
+pub mod queueing;
 mod reception;
 mod record;
 pub mod session;

@@ -319,6 +319,7 @@ impl Reception {
 
     /// Acts on anything from the link but a write. Returns any bytes for the client.
     async fn follow(&mut self, heard: Heard) -> Result<Option<Bytes>, Close> {
+        let is_lost = matches!(heard, Heard::Leave { is_lost: true });
         let is_urgent = match heard {
             Heard::Standby(link) => {
                 self.record.stand_by_on(link);
@@ -329,6 +330,7 @@ impl Reception {
                 self.outbox.push(NodeFrame::heartbeat());
                 return Ok(None);
             }
+            Heard::Ready => return Ok(Some(self.record.take_up_offer())),
             Heard::Review if !self.record.end_withdrawn_shapes() => return Ok(None),
             Heard::Review => true,
             Heard::Leave { is_lost } => is_lost,
@@ -338,7 +340,7 @@ impl Reception {
         if !self.record.mark().is_resumable() {
             return if is_urgent { Err(NODE_LOST) } else { Ok(None) };
         }
-        Ok(Some(self.record.hand_over().await?))
+        Ok(Some(self.record.hand_over(is_lost).await?))
     }
 }
 

@@ -4,12 +4,16 @@
 //! record and the last mark are always what the client would send in `open`, and an edge can have any worker go on from
 //! them.
 
+use std::collections::BTreeSet;
 use std::future::pending;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use sv_model::{Position, ShapeName, planted};
+use sv_query::Shape;
 use sv_serve::{Handle, KeptShape, Refusal, ShapeId, WITHDRAWN};
 use tokio::time::Instant;
 
@@ -64,8 +68,10 @@ struct Resumption {
     warrant: Warrant<KeptShape>,
     name: Option<Arc<ShapeName>>,
     start: Start,
-    /// Only then is it given to a standby, since nobody pays for what that reads.
-    has_joined: bool,
+    /// The hash of its scope.
+    scope: Key,
+    /// The key of what a standby keeps for it. That is set once it has joined, since nobody pays for what a standby reads.
+    kept_as: Option<Key>,
     /// The frame with which it is about to end.
     ending: Option<Bytes>,
 }
@@ -74,6 +80,11 @@ impl Resumption {
     fn warrant(&self) -> Warrant {
         self.warrant.clone().map(|kept| kept.shape())
     }
+}
+
+/// Two scopes that had the same would only cost one of them its standby.
+fn scope_key(Shape { table, filter, params, columns, .. }: &Shape) -> Key {
+    FixedState::default().hash_one((table, filter, params, columns)) as Key
 }
 
 impl Record {
@@ -125,15 +136,16 @@ impl Record {
         }
     }
 
-    /// Brings the standby up to date with one shape.
-    fn mirror(&self, key: Key) {
+    /// The shapes for which a standby keeps something, each with the key of that. Most share their scope's.
+    fn kept(&self) -> impl Iterator<Item = (Key, &Resumption)> {
+        self.shapes.iter().flat_map(|it| it.resumption.as_deref()).filter_map(|it| Some((it.kept_as?, it)))
+    }
+
+    fn mirror(&self, (key, resumption): (Key, &Resumption)) {
         let Some(standby) = self.call().and_then(Call::standby) else { return };
-        let resumption = self.shapes.iter().find(|it| it.key == key).and_then(|it| it.resumption.as_ref());
-        match resumption {
-            Some(it) if it.has_joined => standby.send(Order::Keep(key, Box::new(it.warrant()))),
-            Some(_) => {}
-            None => standby.send(Order::Forget(key)),
-        }
+        let shape = resumption.warrant().shape;
+        let scope = shape.scope().filter(|_| key == resumption.scope);
+        standby.send(Order::Keep(key, Box::new(scope.unwrap_or(shape))));
     }
 
     fn keep(&self, warrant: &Warrant) -> Warrant<KeptShape> {
@@ -156,7 +168,8 @@ impl Record {
                 warrant: self.keep(&warrant),
                 name,
                 start,
-                has_joined: false,
+                scope: scope_key(&warrant.shape),
+                kept_as: None,
                 ending: None,
             })
         });
@@ -164,7 +177,7 @@ impl Record {
         // Most channels have a few shapes, and stay idle for hours.
         self.shapes.reserve_exact(1);
         self.shapes.push(Recorded { id, key, permit, named_url, resumption });
-        let entry = Entry { id, key, warrant: Some(warrant), start };
+        let entry = Entry { id, key, warrant, start };
         match &mut self.worker {
             Worker::Called(call) => call.send(Order::Add(Box::new(entry))),
             Worker::Due(_, entries) => entries.push(entry),
@@ -179,8 +192,12 @@ impl Record {
     }
 
     fn forget(&mut self, key: Key) {
-        self.shapes.retain(|it| it.key != key);
-        self.mirror(key);
+        let kept_as = self.shapes.extract_if(.., |it| it.key == key).find_map(|it| it.resumption?.kept_as);
+        if let Some((standby, kept_as)) = self.call().and_then(Call::standby).zip(kept_as)
+            && self.kept().all(|(other, _)| other != kept_as)
+        {
+            standby.send(Order::Forget(kept_as));
+        }
     }
 
     /// Begins a shape's renewal, and returns the URL that it is to be authorised by. The old permit goes first, so that a
@@ -198,9 +215,7 @@ impl Record {
         if let Some((resumption, kept)) = shape.resumption.as_mut().zip(kept) {
             (resumption.warrant, resumption.name) = (kept, warrant.shape.name.clone());
         }
-        let key = shape.key;
         self.send(Order::Renew(id, Box::new(warrant)));
-        self.mirror(key);
     }
 
     /// The worker sends the frame, since none of that shape may follow it.
@@ -224,19 +239,23 @@ impl Record {
     }
 
     pub fn take_notes(&mut self, notes: Vec<Note>) {
-        for Note { key, handle } in notes {
+        for Note { key, handle, is_derived } in notes {
             if handle.is_none() {
                 self.forget(key);
                 continue;
             }
             self.cursor_handle = handle;
             let shape = self.shapes.iter_mut().find(|it| it.key == key);
-            if let Some(Resumption { start, has_joined, .. }) =
+            if let Some(Resumption { start, scope, kept_as, .. }) =
                 shape.and_then(|it| it.resumption.as_deref_mut())
             {
                 (start.handle, start.is_member, start.refetches_window) = (handle, true, false);
-                if !std::mem::replace(has_joined, true) {
-                    self.mirror(key);
+                if kept_as.is_none() {
+                    let key = *kept_as.insert(if is_derived { *scope } else { key });
+                    let mut alike = self.kept().filter(|(other, _)| *other == key);
+                    if let (Some(only), None) = (alike.next(), alike.next()) {
+                        self.mirror(only);
+                    }
                 }
             }
         }
@@ -260,7 +279,7 @@ impl Record {
     pub async fn call_worker(&mut self) -> Result<(), Refusal> {
         let Worker::Due(mark, entries) = &mut self.worker else { return Ok(()) };
         let (mark, entries) = (*mark, std::mem::take(entries));
-        let first = entries.iter().find_map(|it| it.warrant.as_ref());
+        let first = entries.first().map(|it| &it.warrant);
         let call = Call::place(&self.upstream, first.map_or(0, Warrant::placement)).await?;
         call.set_mark(mark);
         self.worker = Worker::Called(call);
@@ -274,29 +293,54 @@ impl Record {
         let cursor = if mark.position == Position::default() { cursor } else { mark.position };
         let start = ChannelStart { entries, encoding, mark, cursor, cursor_handle, heartbeat, consent };
         self.send(Order::Open(Box::new(start)));
+        self.stay();
+    }
+
+    fn stay(&self) {
         let Some(call) = self.call() else { return };
         call.stay();
         // Only the worker may add to a stream that it compresses.
-        if mark.gzip.is_none() {
+        if call.mark().gzip.is_none() {
             call.set_patience(self.gate.config.channel_heartbeat * 6 / 5);
         }
     }
 
     pub fn stand_by_on(&mut self, link: Option<Arc<Link>>) {
         let Worker::Called(call) = &mut self.worker else { return };
-        call.stand_by_on(link);
-        self.shapes.iter().for_each(|shape| self.mirror(shape.key));
+        call.stand_by_on(link, self.shapes.len());
+        let mut keys = BTreeSet::new();
+        self.kept().filter(|(key, _)| keys.insert(*key)).for_each(|kept| self.mirror(kept));
     }
 
-    /// Has another worker go on from the mark, which must be resumable. Returns what the client must be sent first: the
-    /// frames of any shapes that were about to end.
-    pub async fn hand_over(&mut self) -> Result<Bytes, Refusal> {
+    /// Has another worker go on from the mark, which must be resumable. Returns what the client must be sent first.
+    pub async fn hand_over(&mut self, is_lost: bool) -> Result<Bytes, Refusal> {
+        let is_idle = self.kept().count() == self.shapes.len() && self.mark().gzip.is_none();
         let Worker::Called(call) = &mut self.worker else { return Ok(Bytes::new()) };
-        let has_standby = call.hand_over().await?;
-        let ending = |it: &Recorded| Some(NodeFrame::Text(it.resumption.as_ref()?.ending.as_ref()?.to_vec()));
-        let frames = Vec::from_iter(self.shapes.iter().filter_map(ending));
-        self.shapes.retain(|it| ending(it).is_none());
-        let (bytes, mark) = (self.encode(&frames).unwrap_or_default(), self.mark());
+        call.hand_over().await?;
+        if !is_lost {
+            return Ok(self.reopen());
+        }
+        call.offer(self.shapes.len(), is_idle);
+        self.stay();
+        Ok(self.take_endings())
+    }
+
+    /// The same, once the worker has room.
+    pub fn take_up_offer(&mut self) -> Bytes {
+        let Worker::Called(call) = &mut self.worker else { return Bytes::new() };
+        if call.take_offer() { self.reopen() } else { Bytes::new() }
+    }
+
+    /// Removes the shapes that were about to end, and returns their last frames.
+    fn take_endings(&mut self) -> Bytes {
+        let ending = |it: &Recorded| Some((it.key, it.resumption.as_ref()?.ending.as_ref()?.to_vec()));
+        let endings = Vec::from_iter(self.shapes.iter().filter_map(ending));
+        endings.iter().for_each(|(key, _)| self.forget(*key));
+        self.encode(&Vec::from_iter(endings.into_iter().map(|it| NodeFrame::Text(it.1)))).unwrap_or_default()
+    }
+
+    fn reopen(&mut self) -> Bytes {
+        let (bytes, mark) = (self.take_endings(), self.mark());
         let entry = |Recorded { id, key, resumption, .. }: &Recorded| {
             let resumption = resumption.as_ref()?;
             let mut start = resumption.start.clone();
@@ -304,11 +348,10 @@ impl Record {
             {
                 (start.offset, start.witness) = (Offset::Through(mark.position), mark.witness);
             }
-            let warrant = (!has_standby || !resumption.has_joined).then(|| resumption.warrant());
-            Some(Entry { id: *id, key: *key, warrant, start })
+            Some(Entry { id: *id, key: *key, warrant: resumption.warrant(), start })
         };
         self.open(self.shapes.iter().filter_map(entry).collect());
-        Ok(bytes)
+        bytes
     }
 
     /// Encodes frames that are not the worker's, unless the client is in the middle of one that is.

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use hyper::StatusCode;
 use smallvec::SmallVec;
-use sv_model::Position;
+use sv_model::{Position, planted};
 use sv_serve::{
     Changes, Channel, ChannelShape, Checkpoint, Event, Handle, KeptShape, Received, Refusal, Resumption,
     ShapeId, Update,
@@ -27,7 +27,6 @@ use crate::link::line::Line;
 use crate::link::messages::{Key, Mark, Note, Signal, Standing, Write};
 use crate::link::orders::{ChannelStart, Encoding, Entry, Order, Start};
 use crate::link::peer::Orders;
-use crate::link::standby::Standby;
 use crate::stream::framer::{Format, Framer, PIECE_BYTES};
 use crate::transport::problem::Problem;
 
@@ -71,8 +70,12 @@ impl Output {
     }
 
     /// Returns whether the channel still has the shape.
-    fn note(&mut self, id: ShapeId, handle: Option<Handle>) -> bool {
-        let note = self.keys.iter().find(|(other, _)| *other == id).map(|&(_, key)| Note { key, handle });
+    fn note(&mut self, id: ShapeId, handle: Option<Handle>, is_derived: bool) -> bool {
+        let note = self.keys.iter().find(|(other, _)| *other == id).map(|&(_, key)| Note {
+            key,
+            handle,
+            is_derived,
+        });
         note.map(|note| self.notes.push(note)).is_some()
     }
 
@@ -91,7 +94,9 @@ impl Output {
             let is_last = writes.peek().is_none();
             self.mark.standing = match frames.last() {
                 Some(NodeFrame::Closed(_) | NodeFrame::Part { is_last: false, .. }) => Standing::Torn,
-                _ if is_last && self.kept_aside.is_empty() => Standing::Resumable,
+                _ if is_last && (self.kept_aside.is_empty() || planted!("handover-with-changes-aside")) => {
+                    Standing::Resumable
+                }
                 _ => Standing::Unfinished,
             };
             let bytes = encode(&{ frames }, self.encoding, &mut self.mark.gzip);
@@ -113,7 +118,7 @@ impl Session {
     /// Runs the channel to its end.
     pub fn run(
         admission: Arc<Admission>,
-        (start, mut standby): (Box<ChannelStart>, Standby),
+        start: Box<ChannelStart>,
         line: &Line,
         orders: Orders,
     ) -> BoxFuture<'static, Signal> {
@@ -134,7 +139,7 @@ impl Session {
             reviewed_at: Instant::now(),
             output,
         });
-        entries.into_iter().for_each(|entry| session.add(entry, &mut standby));
+        entries.into_iter().for_each(|entry| session.add(entry));
         session.update_deadline();
         Box::pin(async move {
             let refusal = session.follow(orders).await;
@@ -150,7 +155,7 @@ impl Session {
 
     fn obey(&mut self, order: Order) {
         match order {
-            Order::Add(entry) => self.add(*entry, &mut Standby::default()),
+            Order::Add(entry) => self.add(*entry),
             Order::Remove(id) => self.remove(id),
             Order::Renew(id, warrant) => self.renew(id, *warrant),
             Order::End(id, frame) => self.end_with(id, NodeFrame::Text(frame.into())),
@@ -159,15 +164,14 @@ impl Session {
         self.update_deadline();
     }
 
-    fn add(&mut self, Entry { id, key, warrant, start }: Entry, standby: &mut Standby) {
+    fn add(&mut self, Entry { id, key, warrant, start }: Entry) {
         let Start { offset, witness, handle, expired_handle, is_member, refetches_window } = start;
         let client = Resumption { received: offset.received(), handle, expired_handle };
         self.output.keys.push((id, key));
         let is_new = client.received == Received::Nothing;
-        let member = match warrant.map(|it| self.keep(it)).or_else(|| standby.take(key)) {
-            _ if is_new && self.has_most_opening() => Err(use_http()),
-            None => Err(Problem::Unavailable("the shape has been lost with its serve node")),
-            Some(warrant) => Member::new(&self.admission, warrant),
+        let member = match is_new && self.has_most_opening() {
+            true => Err(use_http()),
+            false => Member::new(&self.admission, self.keep(warrant)),
         };
         let mut member = match member {
             Ok(member) => member,
@@ -217,7 +221,7 @@ impl Session {
     }
 
     fn end_with(&mut self, id: ShapeId, frame: NodeFrame) {
-        if self.output.note(id, None) {
+        if self.output.note(id, None, false) {
             self.remove(id);
             self.output.send(frame);
         }
@@ -308,7 +312,7 @@ impl Session {
             self.send_messages(id, true);
         }
         let Session { channel, output, .. } = self;
-        checkpoint.joined.retain(|(id, handle)| output.note(*id, Some(*handle)));
+        checkpoint.joined.retain(|(id, handle)| output.note(*id, Some(*handle), channel.is_derived(*id)));
         output.kept_aside.retain(|id| channel.shape_mut(*id).is_some_and(|member| !member.has_joined));
         output.mark =
             Mark::at(checkpoint.position, checkpoint.witness).with(Standing::Resumable, output.mark.gzip);

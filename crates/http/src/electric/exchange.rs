@@ -138,35 +138,38 @@ impl Exchange {
                 }
                 heard = self.call.next(outlet) => heard,
             };
+            let is_due = matches!(heard, Heard::Ready) && self.call.take_offer();
             match (heard, &self.question) {
                 (Heard::Review, Some(question)) if self.call.has_withdrawn(&question.warrant.shape.name) => {
                     return Err(WITHDRAWN);
                 }
                 (Heard::Standby(link), Some(question)) => {
-                    self.call.stand_by_on(link);
-                    let keep = || Order::Keep(0, Box::new(question.warrant.clone()));
+                    self.call.stand_by_on(link, 1);
+                    let keep = || Order::Keep(0, Box::new(question.warrant.shape.clone()));
                     self.call.standby().into_iter().for_each(|standby| standby.send(keep()));
                 }
-                (Heard::Leave { .. }, _) if self.can_go_on() => {
+                (Heard::Leave { is_lost }, _) if self.can_go_on() => {
                     self.retries = RETRIES;
-                    Box::pin(self.ask_again()).await?;
+                    Box::pin(self.call.hand_over()).await?;
+                    if is_lost { self.call.offer(1, true) } else { self.ask_again()? }
                 }
+                (Heard::Ready, _) if is_due => self.ask_again()?,
                 (Heard::Head(head), _)
                     if head.status == StatusCode::SERVICE_UNAVAILABLE && self.retries > 0 =>
                 {
                     self.retries -= 1;
                     Box::pin(sleep(LONGEST_PAUSE / (1 << self.retries))).await;
-                    Box::pin(self.ask_again()).await?;
+                    Box::pin(self.call.hand_over()).await?;
+                    self.ask_again()?;
                 }
                 (Heard::Leave { is_lost: true }, _) => return Err(BROKEN_OFF),
-                (Heard::Review | Heard::Standby(_) | Heard::Leave { .. }, _) => {}
+                (Heard::Review | Heard::Ready | Heard::Standby(_) | Heard::Leave { .. }, _) => {}
                 (heard, _) => return Ok(heard),
             }
         }
     }
 
-    async fn ask_again(&mut self) -> Result<(), Refusal> {
-        self.call.hand_over().await?;
+    fn ask_again(&mut self) -> Result<(), Refusal> {
         let (mut question, mark) = (self.question.clone().ok_or(BROKEN_OFF)?, self.call.mark());
         // A worker gives a request that has just expired time to answer, and cannot tell how long ago this one did.
         if question.continuation.expiry.is_some_and(|expiry| expiry.0 <= Instant::now()) {

@@ -46,7 +46,7 @@ impl Writer {
     /// Writes text that leaves the client where it was, perhaps with a new handle.
     pub async fn comment(&mut self, text: Bytes, handle: Option<Handle>) {
         let bytes = self.mark.gzip.as_mut().map(|gzip| gzip.piece(&text).into()).unwrap_or(text);
-        let notes = Vec::from_iter(handle.map(|_| Note { key: 0, handle }));
+        let notes = Vec::from_iter(handle.map(|_| Note { key: 0, handle, is_derived: false }));
         if !self.line.write_now(Write { bytes, mark: self.mark, notes }) {
             self.line.room().await;
         }

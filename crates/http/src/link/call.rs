@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_model::ShapeName;
+use sv_model::{Position, ShapeName};
 use sv_serve::Refusal;
 
 use super::conversation::{Conversation, Heard, Link, Role};
 use super::edge::Edge;
 use super::messages::Mark;
-use super::orders::Order;
+use super::orders::{Offer, Order};
 use crate::transport::outlet::Outlet;
 use crate::upstream::Upstream;
 
@@ -19,6 +19,8 @@ pub struct Call {
     edge: Option<Arc<Edge>>,
     current: Conversation,
     standby: Option<Conversation>,
+    /// Whether the worker has yet to take up an offer.
+    is_offered: bool,
 }
 
 impl Call {
@@ -32,7 +34,7 @@ impl Call {
             current.0.tell(Heard::Review);
             edge.has_arrival.store(true, Relaxed);
         }
-        Ok(Call { edge, current, standby: None })
+        Ok(Call { edge, current, standby: None, is_offered: false })
     }
 
     pub fn send(&self, order: Order) {
@@ -49,7 +51,7 @@ impl Call {
     }
 
     pub fn mark(&self) -> Mark {
-        self.current.mark()
+        self.current.0.mark()
     }
 
     pub fn set_patience(&self, patience: Duration) {
@@ -74,18 +76,19 @@ impl Call {
     }
 
     /// Replaces the standby with an empty one, or with none.
-    pub fn stand_by_on(&mut self, link: Option<Arc<Link>>) {
+    pub fn stand_by_on(&mut self, link: Option<Arc<Link>>, queries: usize) {
         self.standby = link.map(|link| link.attach(self.current.0.hash));
-        self.standby.iter().for_each(|it| it.0.set_role(Role::Standby { is_ready: false }));
+        let role = || Role::Standby { of: Arc::downgrade(&self.current.0), queries, offer: None };
+        self.standby.iter().for_each(|it| it.0.set_role(role()));
         self.current.0.set_role(Role::Lasting(self.standby.as_ref().map(|it| it.0.clone())));
     }
 
-    /// Ends the conversation, of which nothing more reaches the client, and begins another from its mark. Returns whether
-    /// that was the standby. The caller must then send the order that it begins with.
-    pub async fn hand_over(&mut self) -> Result<bool, Refusal> {
+    /// Ends the conversation, of which nothing more reaches the client, and begins another from its mark. The caller must
+    /// then send the order that it begins with, or make an [offer](Call::offer).
+    pub async fn hand_over(&mut self) -> Result<(), Refusal> {
         let edge = self.edge.as_ref().expect("only an edge's calls are told to leave");
         let standby = self.standby.take().filter(|it| edge.placement.lock().is_usable(&it.0.link));
-        let (has_standby, hash) = (standby.is_some(), self.current.0.hash);
+        let hash = self.current.0.hash;
         let next = match standby {
             Some(standby) => standby,
             None => edge.link_for(hash).await?.attach(hash),
@@ -96,13 +99,26 @@ impl Call {
             next.0.tell(Heard::Leave { is_lost: true });
         }
         next.0.tell(Heard::Review);
-        next.set_mark(self.current.mark());
+        next.set_mark(self.mark());
         let was_lasting = matches!(self.current.0.role(), Role::Lasting(_));
-        self.current = next;
+        (self.current, self.is_offered) = (next, false);
         if was_lasting {
             self.stay();
         }
         metrics::counter!("sharedview_edge_resumes_total").increment(1);
-        Ok(has_standby)
+        Ok(())
+    }
+
+    /// All of a lost node's calls come to the next at once. So each waits for [`Heard::Ready`], and begins only then. It
+    /// waits longer if its client `is_idle`, and lacks nothing unless there has been a change since its mark.
+    pub fn offer(&mut self, queries: usize, is_idle: bool) {
+        let stuck_at = Some(if is_idle { self.mark().position } else { Position::default() });
+        self.send(Order::Offer(Some(Offer { queries, stuck_at })));
+        self.is_offered = true;
+    }
+
+    /// Whether [`Heard::Ready`] calls for the order to begin. It may answer an offer that a handover has overtaken.
+    pub fn take_offer(&mut self) -> bool {
+        std::mem::take(&mut self.is_offered)
     }
 }

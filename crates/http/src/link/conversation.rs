@@ -5,18 +5,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use sv_model::Position;
 use sv_ports::NodeId;
 use tokio::time::Instant;
 
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Write};
-use super::orders::{Order, Up};
+use super::orders::{Offer, Order, Up};
 use crate::transport::outlet::Outlet;
 
 pub struct Link {
@@ -25,9 +26,8 @@ pub struct Link {
     inboxes: Mutex<BTreeMap<ConversationId, Arc<Inbox>>>,
     next_id: AtomicU64,
     is_closed: AtomicBool,
-    /// How many of its conversations are standbys, and how many of those are not yet ready.
+    /// How many of its conversations are standbys.
     pub standbys: AtomicUsize,
-    pub warming: AtomicUsize,
 }
 
 /// What a conversation's task is woken for.
@@ -41,6 +41,8 @@ pub enum Heard {
     Leave {
         is_lost: bool,
     },
+    /// Its worker has taken up the [offer](super::call::Call::offer).
+    Ready,
     /// It should have a standby on this link, or none.
     Standby(Option<Arc<Link>>),
     /// The shapes in force may have changed. Whatever follows may be from under the new ones.
@@ -81,16 +83,20 @@ pub enum Role {
     Brief,
     /// A live request or a channel, with its standby if it has one.
     Lasting(Option<Arc<Inbox>>),
+    /// It stands by for a conversation of so many queries.
     Standby {
-        is_ready: bool,
+        of: Weak<Inbox>,
+        queries: usize,
+        /// The one that its worker has yet to take up.
+        offer: Option<Offer>,
     },
     Ended,
 }
 
 impl Link {
     pub fn new(node: NodeId, send: impl Fn(Up) + Send + Sync + 'static) -> Arc<Link> {
-        let (inboxes, next_id, is_closed, standbys, warming) = Default::default();
-        Arc::new(Link { node, send: Box::new(send), inboxes, next_id, is_closed, standbys, warming })
+        let (inboxes, next_id, is_closed, standbys) = Default::default();
+        Arc::new(Link { node, send: Box::new(send), inboxes, next_id, is_closed, standbys })
     }
 
     pub fn attach(self: &Arc<Link>, hash: u64) -> Conversation {
@@ -148,12 +154,13 @@ impl Inbox {
             Down::Signal(Signal::Head(head)) => Heard::Head(head),
             Down::Signal(Signal::End) => Heard::End,
             Down::Signal(Signal::Abort) => Heard::Abort,
-            Down::Signal(Signal::Ready) => {
-                if let Role::Standby { .. } = state.role {
-                    self.change_role(&mut state, Role::Standby { is_ready: true });
-                }
+            Down::Signal(Signal::Ready) if let Role::Standby { of, offer, .. } = &mut state.role => {
+                let leaving = offer.take().and_then(|_| of.upgrade());
+                drop(state);
+                leaving.into_iter().for_each(|it| it.tell(Heard::Leave { is_lost: false }));
                 return false;
             }
+            Down::Signal(Signal::Ready) => Heard::Ready,
         };
         state.push(heard);
         false
@@ -189,20 +196,39 @@ impl Inbox {
         }
     }
 
+    /// Has a standby take over once its worker has room, or no longer. `stuck_at` is that of an [`Offer`].
+    pub fn offer(&self, is_wanted: bool, stuck_at: Option<Position>) {
+        let Role::Standby { queries, offer, .. } = &mut self.state.lock().role else { return };
+        let new = is_wanted.then_some(Offer { queries: *queries, stuck_at });
+        // Each would send it to the back of the queue.
+        let urgency = |it: &Option<Offer>| it.map(|offer| offer.stuck_at.is_some());
+        if urgency(offer) != urgency(&new) {
+            *offer = new;
+            (self.link.send)(Up::Order(self.id, Order::Offer(new)));
+        }
+    }
+
+    /// Where the client is, once it has been sent all that [`Conversation::next`] has given.
+    pub fn mark(&self) -> Mark {
+        self.state.lock().mark
+    }
+
+    /// Whether it would move if it were told to. One whose client is blocked would keep a worker waiting for nothing.
+    pub fn can_move(&self) -> bool {
+        let state = self.state.lock();
+        state.queue.is_empty() && state.mark.is_resumable()
+    }
+
     pub fn role(&self) -> Role {
         self.state.lock().role.clone()
     }
 
     pub fn set_role(&self, role: Role) {
-        self.change_role(&mut self.state.lock(), role);
-    }
-
-    fn change_role(&self, state: &mut State, role: Role) {
+        let mut state = self.state.lock();
         let former = std::mem::replace(&mut state.role, role);
         for (role, step) in [(&former, usize::MAX), (&state.role, 1)] {
-            if let Role::Standby { is_ready } = role {
+            if let Role::Standby { .. } = role {
                 self.link.standbys.fetch_add(step, Relaxed);
-                self.link.warming.fetch_add(if *is_ready { 0 } else { step }, Relaxed);
             }
         }
     }
@@ -222,11 +248,6 @@ pub struct Conversation(pub Arc<Inbox>);
 impl Conversation {
     pub fn send(&self, order: Order) {
         (self.0.link.send)(Up::Order(self.0.id, order));
-    }
-
-    /// Where the client is, once it has been sent all that [`Conversation::next`] has given.
-    pub fn mark(&self) -> Mark {
-        self.0.state.lock().mark
     }
 
     /// Asks for [`Heard::Silence`].

@@ -32,7 +32,7 @@ pub enum Signal {
     End,
     /// The client must not take what it has been sent for the whole.
     Abort,
-    /// A standby has its subscriptions live, as far as it can.
+    /// The worker takes up an [offer](super::orders::Offer), and expects the order to begin.
     Ready,
 }
 
@@ -87,6 +87,8 @@ pub struct Note {
     /// The handle with which it goes on from each later mark. It is `None` if the shape has ended.
     #[serde(with = "handle::as_text")]
     pub handle: Option<Handle>,
+    /// Whether the worker derives it from its scope, which is then all that a standby needs.
+    pub is_derived: bool,
 }
 
 #[derive(Serialize, Deserialize)]

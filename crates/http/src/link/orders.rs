@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use sv_model::{Position, Witness};
+use sv_query::Shape;
 use sv_serve::{Handle, ShapeId};
 
 use super::messages::{ConversationId, Key, Mark};
@@ -42,8 +43,10 @@ pub enum Up {
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// Has a standby keep a shape live.
-    Keep(Key, Box<Warrant>),
+    Keep(Key, Box<Shape>),
     Forget(Key),
+    /// Asks a standby to say when it can take over. `None` withdraws that.
+    Offer(Option<Offer>),
     /// Begins a request of Electric's protocol.
     Answer(Box<Question>),
     /// Has the response end at the next boundary between transactions.
@@ -56,6 +59,13 @@ pub enum Order {
     Renew(ShapeId, Box<Warrant>),
     /// Removes the shape, and then sends this frame.
     End(ShapeId, Bytes),
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub queries: usize,
+    /// The client's position, if its node is lost or late. Zero says that it lacks something already.
+    pub stuck_at: Option<Position>,
 }
 
 /// An authorised request of Electric's protocol.
@@ -110,8 +120,7 @@ pub enum Encoding {
 pub struct Entry {
     pub id: ShapeId,
     pub key: Key,
-    /// It is left out if the standby keeps it under this key.
-    pub warrant: Option<Warrant>,
+    pub warrant: Warrant,
     pub start: Start,
 }
 

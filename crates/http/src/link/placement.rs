@@ -4,11 +4,11 @@
 //! the edge's zone if any is. So a zone's edges choose alike, a user's queries share their views, and a node that comes or
 //! goes moves only its own share.
 //!
-//! A conversation that lasts has a standby on the node that would get it next. It leaves a node that still works only for
-//! a standby that is ready, so a needless move delays nobody, and a new node is filled no faster than it can take.
+//! A conversation that lasts has a standby on the node that would get it next. Whatever the reason for a move, it is offered
+//! to that standby, and stays where it is until the worker there has room. So a needless move delays nobody, and no node
+//! is filled faster than it can take.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -24,14 +24,11 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const LAG: Duration = Duration::from_millis(1200);
 /// A conversation gets a standby once it has lasted this long, so one that is soon over costs none.
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
-/// How many standbys a node may be making ready at once.
-const MOST_WARMING: usize = 256;
-/// Conversations move between nodes that both work only once no node's condition has changed for this long, and then
-/// only so many in a tick.
+/// An edge begins at most this many standbys in a tick.
+const NEW_STANDBYS: usize = 512;
+/// Conversations move between nodes that are both on time only once no node's condition has changed for this long.
 const CALM: Duration = Duration::from_secs(3);
-const CALM_MOVES: usize = 128;
-/// Those of a node that is behind wait only this long for a standby that is on time, and all move within as long again.
-/// With [`LAG`], that must stay under the 5 s that a slow node may cost.
+/// Those of a node that is behind wait only this long. With [`LAG`], that must stay well under the 5 s that it may cost.
 const RESCUE: Duration = Duration::from_millis(1500);
 /// An edge that has no node goes on taking clients for this long, as a serve node does that hears no log.
 const GAP: Duration = Duration::from_secs(6);
@@ -208,27 +205,17 @@ impl Placement {
     /// Takes each conversation that is due one step towards its place.
     pub fn settle(&mut self) {
         let now = Instant::now();
-        let has_waited = |time| self.changed.is_some_and(|at| now - at >= time);
-        let share = self.unsettled.len() as f32 * TICK.div_duration_f32(RESCUE);
-        let mut pace = Pace {
-            moves: if has_waited(CALM) { CALM_MOVES } else { 0 },
-            rescues: if has_waited(RESCUE) { CALM_MOVES.max(2 * share as usize) } else { 0 },
-            may_warm: has_waited(STANDBY_DELAY),
-            warming: self.nodes.iter().map(|(id, it)| (*id, it.link.warming.load(Relaxed))).collect(),
-        };
-        let mut unsettled = std::mem::take(&mut self.unsettled);
-        unsettled
-            .retain(|(due, inbox)| *due > now || inbox.upgrade().is_some_and(|it| self.step(&it, &mut pace)));
+        let (mut unsettled, mut new_standbys) = (std::mem::take(&mut self.unsettled), NEW_STANDBYS);
+        let calm = self.changed.map_or(Duration::ZERO, |at| now - at);
+        let mut step = |inbox: Arc<Inbox>| self.step(&inbox, calm, &mut new_standbys);
+        unsettled.retain(|(due, inbox)| *due > now || inbox.upgrade().is_some_and(&mut step));
         self.unsettled = unsettled;
     }
 
-    /// Returns whether the conversation must be looked at again.
-    fn step(&self, inbox: &Inbox, pace: &mut Pace) -> bool {
+    /// Returns whether the conversation must be looked at again. No node's condition has changed for `calm`.
+    fn step(&self, inbox: &Inbox, calm: Duration, new_standbys: &mut usize) -> bool {
         let (Role::Lasting(standby), node) = (inbox.role(), inbox.link.node) else { return false };
-        if !self.is_usable(&inbox.link) {
-            inbox.tell(Heard::Leave { is_lost: false });
-            return true;
-        }
+        let must_go = !self.is_usable(&inbox.link);
         let is_placed = self.next_for(inbox.hash, None).is_none_or(|first| first.link.node == node);
         let wanted = self.next_for(inbox.hash, Some(node)).filter(|_| self.has_standbys || !is_placed);
         let is_leaving =
@@ -239,33 +226,29 @@ impl Placement {
             }
             (None, None) => return false,
             // It is kept through a brief trouble of its node.
-            (None, Some(_)) if self.has_standbys => return false,
+            (None, Some(standby)) if self.has_standbys => {
+                standby.offer(false, None);
+                return false;
+            }
             (None, Some(_)) => inbox.tell(Heard::Standby(None)),
             (Some(wanted), Some(standby)) if standby.link.node == wanted.link.node => {
-                let moves = if self.best.contains(&node) { &mut pace.moves } else { &mut pace.rescues };
-                if !is_placed && *moves > 0 && matches!(standby.role(), Role::Standby { is_ready: true }) {
-                    *moves -= 1;
-                    inbox.tell(Heard::Leave { is_lost: false });
+                let is_late = !must_go && !self.best.contains(&node);
+                let is_due = must_go || calm >= if is_late { RESCUE } else { CALM };
+                if is_placed || inbox.can_move() {
+                    standby.offer(!is_placed && is_due, is_late.then(|| inbox.mark().position));
                 }
                 return !is_placed;
             }
+            // Nodes report a common trouble at slightly different times, which must not fill the last of them with standbys.
             (Some(wanted), _) => {
-                let warming = pace.warming.entry(wanted.link.node).or_default();
-                if pace.may_warm && wanted.condition == Condition::Fit && *warming < MOST_WARMING {
-                    *warming += 1;
+                if *new_standbys > 0
+                    && (must_go || calm >= STANDBY_DELAY && wanted.condition == Condition::Fit)
+                {
+                    *new_standbys -= 1;
                     inbox.tell(Heard::Standby(Some(wanted.link.clone())));
                 }
             }
         }
         true
     }
-}
-
-/// What one tick may still do.
-struct Pace {
-    moves: usize,
-    rescues: usize,
-    /// Nodes report a common trouble at slightly different times, which must not fill the last of them with standbys.
-    may_warm: bool,
-    warming: BTreeMap<NodeId, usize>,
 }

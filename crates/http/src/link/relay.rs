@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_model::format;
+use sv_query::Shape;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -177,19 +178,22 @@ impl Transit {
 /// whether a named shape is in force, since this node may have another file of shapes.
 fn adopt(order: &mut Order, delay: Duration) {
     let bring_forward = |at: &mut Instant| *at = at.checked_sub(delay).unwrap_or(*at);
+    let adopt_shape =
+        |shape: &mut Shape| shape.name.iter_mut().for_each(|it| Arc::make_mut(it).is_relayed = true);
     let adopt_warrant = |Warrant { shape, bearer, .. }: &mut Warrant| {
-        shape.name.iter_mut().for_each(|name| Arc::make_mut(name).is_relayed = true);
+        adopt_shape(shape);
         bearer.iter_mut().for_each(|bearer| bring_forward(&mut bearer.expiry));
     };
     match order {
-        Order::Keep(_, warrant) | Order::Renew(_, warrant) => adopt_warrant(warrant),
+        Order::Keep(_, shape) => adopt_shape(shape),
+        Order::Renew(_, warrant) => adopt_warrant(warrant),
         Order::Answer(question) => {
             adopt_warrant(&mut question.warrant);
             question.continuation.expiry.iter_mut().for_each(|expiry| bring_forward(&mut expiry.0));
         }
-        Order::Open(start) => start.entries.iter_mut().flat_map(|it| &mut it.warrant).for_each(adopt_warrant),
-        Order::Add(entry) => entry.warrant.iter_mut().for_each(adopt_warrant),
-        Order::Forget(_) | Order::Drain | Order::Remove(_) | Order::End(..) => {}
+        Order::Open(start) => start.entries.iter_mut().for_each(|it| adopt_warrant(&mut it.warrant)),
+        Order::Add(entry) => adopt_warrant(&mut entry.warrant),
+        Order::Forget(_) | Order::Offer(_) | Order::Drain | Order::Remove(_) | Order::End(..) => {}
     }
 }
 

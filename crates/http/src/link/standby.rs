@@ -1,33 +1,44 @@
-//! A conversation that sends nothing, and keeps another's shapes live. It takes that one's place without planning or
-//! reading, and without being sent the shapes again.
+//! A conversation that sends nothing, and keeps live the subscriptions that another reads.
+//!
+//! It knows no narrowed query, only the named shape that they are derived from. So it costs nothing when a client opens or
+//! closes one. To take the other's place it needs the queries, and it asks for them when its worker has room: first if its
+//! subscriptions have changes that the client lacks, and otherwise when there is time to spare.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::future::pending;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
-use sv_serve::{KeptShape, Refusal, Serve, Subscription};
-use tokio::time::{Instant, sleep};
+use futures::future::select_all;
+use sv_model::Position;
+use sv_serve::{Invitation, KeptShape, Refusal, Serve, Subscription};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::line::Line;
 use super::messages::{Key, Signal};
-use super::orders::Order;
+use super::orders::{Offer, Order};
 use super::peer::Orders;
-use crate::access::warrant::Warrant;
 
 /// How often it looks for subscriptions that have ended.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 /// An attempt can load large views before it fails, so the pause between attempts doubles this often.
 const MOST_DOUBLINGS: u32 = 6;
+/// An invitation keeps others waiting for at most this long, since an edge can be slow and a table can be locked.
+const INVITATION_TIME: Duration = Duration::from_millis(500);
+/// Making a subscription live is about as much work as admitting this many queries.
+const HYDRATION_COST: usize = 8;
 
 #[derive(Default)]
 pub struct Standby {
-    shapes: BTreeMap<Key, Box<Kept>>,
-    is_ready: bool,
+    shapes: Vec<Kept>,
+    offer: Option<Offer>,
+    invitation: Option<Invitation>,
 }
 
 struct Kept {
-    warrant: Warrant<KeptShape>,
+    key: Key,
+    shape: KeptShape,
     subscription: Option<Subscription>,
     failures: u32,
     next_attempt: Instant,
@@ -37,51 +48,93 @@ impl Standby {
     /// Returns the order that ends the standing by.
     pub async fn run(&mut self, serve: &Serve, line: &Line, orders: &mut Orders) -> Option<Order> {
         loop {
+            let is_idle = self.shapes.is_empty() && self.offer.is_none();
             let order = tokio::select! {
                 biased;
                 order = orders.next() => order?,
-                never = Box::pin(self.keep_live(serve, line)), if !self.shapes.is_empty() => match never {},
+                never = self.stand_by(serve, line), if !is_idle => match never {},
             };
             match order {
-                Order::Keep(key, warrant) => {
-                    let (warrant, next_attempt) = (warrant.map(|shape| serve.keep(&shape)), Instant::now());
-                    self.shapes.insert(
-                        key,
-                        Box::new(Kept { warrant, subscription: None, failures: 0, next_attempt }),
-                    );
+                Order::Answer(_) | Order::Open(_) => return Some(order),
+                Order::Keep(key, shape) => {
+                    let (shape, next_attempt) = (serve.keep(&shape), Instant::now());
+                    self.shapes.reserve_exact(1);
+                    self.shapes.push(Kept { key, shape, subscription: None, failures: 0, next_attempt });
                 }
-                Order::Forget(key) => _ = self.shapes.remove(&key),
-                order => return Some(order),
+                Order::Forget(key) => self.shapes.retain(|it| it.key != key),
+                Order::Offer(offer) => self.offer = offer,
+                // The client has asked for something. That is in its record, and so will be in the order to begin.
+                _ => self.offer.take().into_iter().for_each(|_| line.signal(Signal::Ready)),
             }
+            self.invitation = None;
         }
     }
 
-    pub fn take(&mut self, key: Key) -> Option<Warrant<KeptShape>> {
-        Some(self.shapes.remove(&key)?.warrant)
+    pub fn has_invited(&self) -> bool {
+        self.invitation.is_some()
     }
 
-    async fn keep_live(&mut self, serve: &Serve, line: &Line) -> Infallible {
+    /// It begins again after each order.
+    async fn stand_by(&mut self, serve: &Serve, line: &Line) -> Infallible {
+        if let Some(offer) = self.offer {
+            self.invitation = Some(Box::pin(self.accept(serve, offer)).await);
+            self.offer = None;
+            line.signal(Signal::Ready);
+            sleep(INVITATION_TIME).await;
+            self.invitation = None;
+        }
         loop {
-            for kept in self.shapes.values_mut() {
-                if kept.subscription.as_ref().is_some_and(Subscription::is_live)
-                    || kept.next_attempt > Instant::now()
-                {
-                    continue;
-                }
-                kept.subscription = Box::pin(make_live(serve, &kept.warrant.shape)).await.ok();
-                kept.failures = if kept.subscription.is_some() { 0 } else { kept.failures + 1 };
-                kept.next_attempt =
-                    Instant::now() + Duration::from_secs(1 << kept.failures.min(MOST_DOUBLINGS));
-            }
-            if !std::mem::replace(&mut self.is_ready, true) {
-                line.signal(Signal::Ready);
-            }
+            self.keep_live(serve).await;
             sleep(REVIEW_INTERVAL).await;
+        }
+    }
+
+    async fn accept(&mut self, serve: &Serve, Offer { queries, stuck_at }: Offer) -> Invitation {
+        if stuck_at.is_none() {
+            self.keep_live(serve).await;
+        }
+        tokio::select! {
+            biased;
+            () = self.pass(stuck_at) => {}
+            invitation = serve.arrivals().invite_when_idle(queries) => return invitation,
+        }
+        serve.arrivals().invite(queries).await
+    }
+
+    /// Returns once a client that is stuck at the position may lack a change. That decides only how soon it is served.
+    async fn pass(&self, stuck_at: Option<Position>) {
+        let Some(position) = stuck_at else { return pending().await };
+        let changes =
+            self.shapes.iter().map(|it| Some(Box::pin(it.subscription.as_ref()?.change_after(position))));
+        if let Some(changes) = changes.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty()) {
+            select_all(changes).await;
+        }
+    }
+
+    async fn keep_live(&mut self, serve: &Serve) {
+        for kept in &mut self.shapes {
+            if kept.subscription.as_ref().is_some_and(Subscription::is_live)
+                || kept.next_attempt > Instant::now()
+            {
+                continue;
+            }
+            kept.subscription = Box::pin(make_live(serve, &kept.shape)).await.ok();
+            kept.failures = if kept.subscription.is_some() { 0 } else { kept.failures + 1 };
+            kept.next_attempt = Instant::now() + Duration::from_secs(1 << kept.failures.min(MOST_DOUBLINGS));
         }
     }
 }
 
 async fn make_live(serve: &Serve, shape: &KeptShape) -> Result<Subscription, Refusal> {
-    let subscription = serve.subscribe(&shape.shape()).await?;
-    subscription.hydrate().await.map(|()| subscription)
+    let invitation = serve.arrivals().invite_when_idle(HYDRATION_COST).await;
+    let mut live = pin!(async {
+        let subscription = serve.subscribe(&shape.shape()).await?;
+        subscription.hydrate().await.map(|()| subscription)
+    });
+    let outcome = timeout(INVITATION_TIME, &mut live).await;
+    drop(invitation);
+    match outcome {
+        Ok(outcome) => outcome,
+        Err(_) => live.await,
+    }
 }

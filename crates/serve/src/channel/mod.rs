@@ -174,6 +174,11 @@ impl<S: ChannelShape> Channel<S> {
         self.index_of(id).ok().map(|index| &mut self.slots[index].shape)
     }
 
+    /// Whether the shape reads its scope's subscription, and has none of its own.
+    pub fn is_derived(&self, id: ShapeId) -> bool {
+        self.index_of(id).is_ok_and(|index| self.slots[index].is_derived)
+    }
+
     pub fn shapes(&self) -> impl ExactSizeIterator<Item = (ShapeId, &S)> {
         self.slots.iter().map(|slot| (slot.id, &slot.shape))
     }

@@ -178,6 +178,8 @@ pub(super) struct Slot<S: ChannelShape> {
     pub handle: Option<Handle>,
     /// The handle that the client must not be given again.
     pub expired_handle: Option<Handle>,
+    /// Whether it reads its scope's subscription, and has none of its own.
+    pub is_derived: bool,
     source: Source<S::Error>,
     listener: Option<Listener>,
     path_change: PathChange,
@@ -199,6 +201,7 @@ impl<S: ChannelShape> Slot<S> {
             earliest: offset,
             handle: client.handle,
             expired_handle: client.expired_handle,
+            is_derived: false,
             listener: None,
             path_change: PathChange::default(),
             progress: Progress::Through(offset),
@@ -286,6 +289,7 @@ impl<S: ChannelShape> Slot<S> {
     }
 
     fn keep(&mut self, feed: Feed, chunk: Chunk) {
+        self.is_derived = feed.client().narrowed.is_some();
         self.unsent = Changes::of(self.id, &feed, chunk.events);
         (self.progress, self.source) = (feed.progress().clone(), Source::Feed(feed));
     }

@@ -3,6 +3,7 @@
 //! They share [the log](crate::shared_log), the row cache, and [what does not depend on a position](crate::common). Each has
 //! its own views and follows every commit, so a node starts with one, and adds another only when those that it has are full.
 
+mod arrivals;
 mod elsewhere;
 mod placement;
 mod rounds;
@@ -21,6 +22,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+pub use self::arrivals::{Arrivals, Invitation};
 use self::elsewhere::Elsewhere;
 pub(crate) use self::placement::Seat;
 use self::placement::{Load, Placement};
@@ -44,6 +46,7 @@ const SHORTAGE: Duration = Duration::from_secs(300);
 pub(crate) struct Worker {
     pub host: Arc<Host>,
     pub snapshots: Arc<SourceSnapshots>,
+    pub arrivals: Arrivals,
     pub runtime: Handle,
     _tasks: JoinSet<Infallible>,
     /// Its thread ends when this is dropped.
@@ -136,7 +139,8 @@ impl Workers {
         tasks.spawn_on(snapshots.clone().run(node.front.clone()), &runtime);
         let (number, planner) = (node.number, Planner::new(node.clone()));
         let host = Arc::new(Host { node, planner, audiences: Audiences::default() });
-        self.all[number].get_or_init(|| Arc::new(Worker { host, snapshots, runtime, _tasks: tasks, thread }));
+        let worker = Worker { host, snapshots, arrivals: Arrivals::new(), runtime, _tasks: tasks, thread };
+        self.all[number].get_or_init(|| Arc::new(worker));
     }
 
     /// Measures the workers' loads at each tick, and sets the node's gauges.
