@@ -36,8 +36,9 @@ use crate::planner::Planner;
 use crate::shared_log::{Heard, SharedLog};
 use crate::source_snapshots::SourceSnapshots;
 
-/// A worker's share of busy time is an average over about this many ticks, so that one storm starts no other worker.
-const TICKS_AVERAGED: f64 = 10.0;
+/// A worker's share of busy time is an average over about this many ticks, so that neither a storm nor a wave of
+/// arrivals starts another worker, which would follow the log for ever after.
+const TICKS_AVERAGED: f64 = 100.0;
 /// Idle subscriptions are found within about this long after they have lingered.
 const SWEEP: Duration = Duration::from_secs(20);
 /// After so long, a worker that had no room for a view may try again.

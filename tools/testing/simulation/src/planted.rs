@@ -14,9 +14,9 @@ pub struct Bug {
     pub rarity: u64,
 }
 
-/// Those of the scenarios `engine` and `rows` are left out. Those crates' own tests catch them, with `BUG=name`.
+/// Those of the scenarios `engine`, `rows` and `serve` are left out. Those crates' own tests catch them, with `BUG=name`.
 pub fn bugs() -> impl Iterator<Item = Bug> {
-    let is_simulated = |line: &&str| !matches!(line.split('\t').nth(1), Some("engine" | "rows"));
+    let is_simulated = |line: &&str| !matches!(line.split('\t').nth(1), Some("engine" | "rows" | "serve"));
     include_str!("../planted.tsv").lines().skip(1).filter(is_simulated).map(|line| {
         let (name, scenario, rarity): (_, fn(u64) -> Outcome, _) = match Vec::from_iter(line.split('\t'))[..]
         {

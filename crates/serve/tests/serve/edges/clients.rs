@@ -12,13 +12,17 @@ use hyper::body::Incoming;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use serde_json::{Value, json};
-use sv_http::{Access, Config, Health, LocalChannel, LocalChannels, LocalServer, Node, Upstream};
+use sv_http::{
+    Access, Config, Health, Keys, LoadedShapes, LocalChannel, LocalChannels, LocalServer, Node,
+    ShapesInForce, Tokens, Upstream,
+};
 use sv_ports::Ingest;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 const RETRY: Duration = Duration::from_millis(100);
+const SECRET: &str = "the-secret-of-these-tests-and-of-their-tokens";
 
 pub fn http_config() -> Config {
     let long = Duration::from_secs(600);
@@ -71,9 +75,25 @@ impl Node for Serving {
 
 impl Door {
     pub fn new(upstream: Upstream, ingest: Arc<dyn Ingest>) -> Arc<Door> {
+        Door::with_access(upstream, ingest, || Access::new(None))
+    }
+
+    /// The file has named shapes, which each [`token`] opens.
+    pub fn with_shapes(upstream: Upstream, ingest: Arc<dyn Ingest>, file: &str) -> Arc<Door> {
+        let shapes =
+            Arc::new(ShapesInForce::new(LoadedShapes::first(file.into()).unwrap().into(), None, 1 << 30));
+        shapes.follow(&upstream);
+        shapes.confirm();
+        let tokens = || Tokens { keys: Keys::secret(SECRET).unwrap(), issuer: None, audience: None };
+        Door::with_access(upstream, ingest, || {
+            Access::new(Some(SECRET)).with_named_shapes(shapes.clone(), tokens())
+        })
+    }
+
+    fn with_access(upstream: Upstream, ingest: Arc<dyn Ingest>, access: impl Fn() -> Access) -> Arc<Door> {
         let node = Arc::new(Serving(upstream.clone(), ingest));
-        let server = LocalServer::new(http_config(), Access::new(None), node);
-        Arc::new(Door { server, channels: LocalChannels::new(upstream, http_config(), Access::new(None)) })
+        let server = LocalServer::new(http_config(), access(), node);
+        Arc::new(Door { server, channels: LocalChannels::new(upstream, http_config(), access()) })
     }
 
     pub async fn get(&self, url: &str, coding: &str) -> Response<Incoming> {
@@ -85,6 +105,12 @@ impl Door {
         let request = Request::get(url).header("accept-encoding", coding).body(Empty::<Bytes>::new());
         sender.send_request(request.unwrap()).await.unwrap()
     }
+}
+
+pub fn token(user: i64) -> String {
+    let claims = json!({ "sub": user.to_string(), "iat": 1, "exp": u32::MAX });
+    let key = jsonwebtoken::EncodingKey::from_secret(SECRET.as_bytes()).unwrap();
+    jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap()
 }
 
 pub fn url(filter: &str) -> String {

@@ -1,6 +1,7 @@
 //! An edge in front of two serve nodes, over connections that can be held up or cut. Its clients speak each protocol.
 
 mod clients;
+mod takeover;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use sv_serve::{Config, Serve};
 use tokio::time::{sleep, timeout};
 
 use self::clients::News::{Interrupted, Refetch, Task};
-use self::clients::{Client, Door, PROTOCOLS, Protocol, http_config, url};
+use self::clients::{Client, Door, PROTOCOLS, Protocol, http_config, token, url};
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
 use crate::world::World;
 
@@ -48,7 +49,7 @@ enum Fork {
 struct Nodes {
     relays: Mutex<[Arc<Relay>; 2]>,
     wires: [watch::Sender<Wire>; 2],
-    sent_bytes: Mutex<usize>,
+    sent_bytes: Mutex<[usize; 2]>,
     received_bytes: Arc<Mutex<usize>>,
     links: Mutex<[usize; 2]>,
 }
@@ -79,7 +80,7 @@ impl Relays for Nodes {
     }
 
     async fn send(&self, NodeId(node): NodeId, message: Bytes) -> Result<Bytes, Outage> {
-        *self.sent_bytes.lock() += message.len();
+        self.sent_bytes.lock()[node as usize] += message.len();
         let relay = self.relays.lock()[node as usize].clone();
         Ok(relay.receive(message).await)
     }
@@ -397,7 +398,6 @@ async fn no_client_goes_on_from_one_future_into_another() {
 
 #[tokio::test(start_paused = true)]
 async fn with_spares_a_failover_reads_nothing_even_after_a_promotion() {
-    let mut sent_bytes = Vec::new();
     for (spares, is_promoted) in [(false, false), (true, false), (true, true)] {
         let rig = Rig::with_spares(spares).await;
         let mut clients = rig.users().await;
@@ -407,17 +407,15 @@ async fn with_spares_a_failover_reads_nothing_even_after_a_promotion() {
         }
         pass_time(&rig.world, 2 * Config::default().linger.as_secs()).await;
         clients.iter_mut().for_each(|client| assert!(client.take().is_empty() || is_promoted));
-        (rig.world.0.lock().reads, *rig.nodes.sent_bytes.lock()) = (0, 0);
+        rig.world.0.lock().reads = 0;
         rig.set([Wire::Cut, Wire::Open]);
         sleep(MOMENT).await;
-        sent_bytes.push(*rig.nodes.sent_bytes.lock());
         rig.world.commit([put(TASKS, 1, 1, 0)]);
         for client in &mut clients {
             assert_eq!(client.next(1).await, [Task(1)]);
         }
         assert_eq!(rig.world.0.lock().reads == 0, spares, "promoted: {is_promoted}");
     }
-    assert!(sent_bytes[1] < sent_bytes[0], "a standby is not sent a channel's shapes again: {sent_bytes:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,147 @@
+//! What a standby costs, and in which order a node takes over another's channels.
+
+use super::*;
+
+const QUERIES: u32 = 12;
+
+/// A door for the holders of tokens, who may narrow the tasks that they can see.
+fn door_for_users(rig: &Rig) -> Arc<Door> {
+    let filter = visible_to(-7).replace("-7", "$1");
+    let file = format!("[shapes.mine]\ntable = 'tasks'\nwhere = '{filter}'\nparams = [{{ claim = 'sub' }}]");
+    Door::with_shapes(Upstream::Edge(rig.edge.clone()), rig.world.clone(), &file)
+}
+
+/// A channel that is polled all the time, and whose frames are kept.
+struct Screen {
+    to_node: futures::channel::mpsc::UnboundedSender<String>,
+    frames: Arc<Mutex<Vec<Value>>>,
+}
+
+impl Screen {
+    fn open(door: &Door, user: i64) -> Screen {
+        let LocalChannel { to_node, from_node } = door.channels.open().unwrap();
+        let screen = Screen { to_node, frames: Arc::default() };
+        screen.send(json!({ "type": "open", "token": token(user) }));
+        (0..QUERIES).for_each(|id| screen.narrow(id));
+        let frames = screen.frames.clone();
+        let keep = move |text: String| frames.lock().push(serde_json::from_str(&text).unwrap());
+        tokio::spawn(from_node.map(keep).collect::<()>());
+        screen
+    }
+
+    fn narrow(&self, id: u32) {
+        let url = format!("/v1/shapes/mine?where=assignee%2B0={id}");
+        self.send(json!({ "type": "add", "id": id, "url": url, "offset": "-1" }));
+    }
+
+    fn send(&self, frame: Value) {
+        self.to_node.unbounded_send(frame.to_string()).unwrap();
+    }
+
+    fn count(&self, kind: &str) -> usize {
+        self.frames.lock().iter().filter(|it| it["type"] == kind).count()
+    }
+
+    /// A worker's first checkpoint names all the members.
+    fn has_moved(&self) -> bool {
+        self.frames.lock().iter().any(|it| it["joined"].as_array().is_some_and(|all| all.len() == 12))
+    }
+}
+
+/// Each user has a project of their own.
+async fn screens(rig: &Rig, users: i64) -> Vec<Screen> {
+    let own =
+        |user| [put(MEMBERS, user, 100 + user, user), put(TEAM_PROJECTS, 100 + user, 100 + user, 100 + user)];
+    rig.world.commit((0..users).flat_map(own));
+    let door = door_for_users(rig);
+    let screens = Vec::from_iter((0..users).map(|user| Screen::open(&door, user)));
+    pass_time(&rig.world, 2).await;
+    assert!(screens.iter().all(|it| it.count("page") == QUERIES as usize));
+    screens
+}
+
+async fn screens_on_one_node(rig: &Rig, users: i64) -> Vec<Screen> {
+    rig.set([Wire::Open, Wire::Cut]);
+    pass_time(&rig.world, 1).await;
+    let screens = screens(rig, users).await;
+    // This is long enough for their standbys to be made, and too short for any to move.
+    rig.set([Wire::Open; 2]);
+    pass_time(&rig.world, 2).await;
+    assert_eq!(rig.counts(), [users as usize; 2]);
+    screens.iter().for_each(|it| it.frames.lock().clear());
+    screens
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_is_sent_a_users_scope_once_and_nothing_of_their_queries() {
+    let rig = Rig::new().await;
+    let screen = screens_on_one_node(&rig, 1).await.remove(0);
+    *rig.nodes.sent_bytes.lock() = [0; 2];
+    for id in 0..5 {
+        screen.send(json!({ "type": "remove", "id": id }));
+        screen.narrow(QUERIES + id);
+        sleep(MOMENT).await;
+    }
+    assert_eq!((screen.count("page"), rig.nodes.sent_bytes.lock()[1], rig.counts()), (5, 0, [1, 1]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_nodes_channels_are_taken_over_first_if_they_lack_a_change_or_ask_for_a_query() {
+    let rig = Rig::new().await;
+    let screens = screens(&rig, 600).await;
+    pass_time(&rig.world, 6).await;
+    screens.iter().for_each(|it| it.frames.lock().clear());
+    rig.set([Wire::Cut, Wire::Slow]);
+    sleep(2 * MOMENT).await;
+    rig.world.commit((560..580).map(|user| put(TASKS, user, 100 + user, 3)));
+    screens[580..].iter().for_each(|it| it.narrow(QUERIES));
+    sleep(6 * MOMENT).await;
+    assert!(screens[560..580].iter().all(|it| it.count("changes") == 1));
+    assert!(screens[580..].iter().all(|it| it.count("page") == 1));
+    let moved = || screens.iter().filter(|it| it.has_moved()).count();
+    assert!(moved() < 180, "{}", moved());
+
+    pass_time(&rig.world, 5).await;
+    assert!(moved() > 240 && screens.iter().all(|it| it.count("ended") + it.count("closed") == 0));
+    assert_eq!(screens.iter().map(|it| it.count("changes")).sum::<usize>(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_stays_with_a_node_that_is_stopping_until_the_next_has_room() {
+    let rig = Rig::new().await;
+    let screens = screens_on_one_node(&rig, 200).await;
+    rig.set([Wire::Open, Wire::Slow]);
+    rig.nodes.relays.lock()[0].give_notice();
+    for round in 1..=30 {
+        rig.world.commit((0..200).map(|user| put(TASKS, 1000 * round + user, 100 + user, 3)));
+        sleep(2 * MOMENT).await;
+        let late = screens.iter().filter(|it| it.count("changes") + 2 < round as usize).count();
+        assert_eq!(late, 0, "in round {round}");
+    }
+    assert!(screens.iter().all(Screen::has_moved));
+}
+
+/// It fails with `BUG=handover-with-changes-aside`.
+#[tokio::test(start_paused = true)]
+async fn a_channel_is_not_handed_over_while_its_client_has_changes_kept_aside() {
+    #[cfg(debug_assertions)]
+    sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
+    let mut closed = 0;
+    for wires in [[Wire::Cut, Wire::Open], [Wire::Open, Wire::Cut]] {
+        let rig = Rig::new().await;
+        let mut channel = open_channel(&rig, 0).await;
+        frames_during(&mut channel, &rig.world, 3).await;
+        // The worker stops for want of credit, between two writes of the transaction.
+        rig.world.commit((0..5000).map(|id| put(TASKS, id, 1, 0)));
+        sleep(MOMENT).await;
+        rig.set(wires);
+        sleep(MOMENT).await;
+        let all = frames_during(&mut channel, &rig.world, 2).await;
+        let messages: usize = all.iter().filter_map(|it| it["messages"].as_array()).map(Vec::len).sum();
+        match all.iter().any(|it| it["type"] == "checkpoint") {
+            true => assert_eq!(messages, 5000),
+            false => closed += usize::from(all.last().unwrap()["code"] == 1013 && messages > 0),
+        }
+    }
+    assert_eq!(closed, 1);
+}
