@@ -1,42 +1,31 @@
-# Taking over during JetStream's election
+# Taking over many channels at once
 
-**The problem.** In the smallest cluster, the leading ingester's machine also has a NATS server. Losing it stalled everybody for 9.7 s. The standby had the slot at once, but could not learn where the saved log ended until JetStream had elected a leader.
+This replaces the standby of [the thin edges](thin-edges.md), and the paces at which an edge moved conversations.
 
-**What has to wait.** A leader that is not lost already broadcasts through an election, under a lease of 20 s. That lease belongs to the epoch and to Postgres's server, and the slot decides who uses it. So only a change of epoch, incarnation or server needs the saved log.
+## The problem
 
-**Chosen** (`c9101d1f`). Each standby reads the log's end twice a second, and the leader keeps the slot 0.8 s behind what it has saved. If JetStream does not answer in 150 ms, the standby streams from the end that it remembers, under the rest of the lease. It must still hear half of the nodes, or a standby that is cut off would take the slot from those who can use it. No other design was built.
+A standby held every query's warrant and a bound lens. So each opening crossed two links and was planned on two nodes, and each query took memory twice. At a takeover the lens was thrown away, and the query was planned again.
 
-## Results
+All of a lost node's channels also began at once. A worker's tasks run in order, so each step of a bystander's change waited behind all of them.
 
-There were three nodes with every role and three NATS servers, [measured as for zones](zones.md). Both leaders were lost together, three times in each way. Each figure is the slowest delivery, in seconds.
+## What a standby holds
 
-| | target | with the takeover | and `fastinter` in HAProxy |
-|---|--:|--:|--:|
-| killed | 2 | 0.7, 0.8, 1.0 | 0.8, 0.9, 0.8 |
-| frozen | 5 | **5.2, 5.4, 5.5** | 4.1, 4.2, 4.3 |
+These are estimates for 75,000 channels of twelve queries, with 25 µs to admit a query.
 
-The miss was the load balancer's. HAProxy paused for half a second between its three checks of a silent node.
+| option | each opening costs it | memory | CPU at a takeover | |
+|---|--:|--:|--:|---|
+| An admitted session that sends nothing | 45 µs | 1.6 GB | 8 s | Not built. It is the fastest, but needs a second way to start a feed, and costs 4% of the cores for ever. |
+| The queries as bytes | 20 µs | 0.4 GB | 23 s | Not built. It saves only the crossing, which the edges and the node's other threads do in parallel anyway. |
+| **Only the subscriptions that the channel reads** | nothing | nothing | 23 s, less the idle channels' share | Chosen. |
 
-The fault campaign agrees. Seed 9112, with 100 subscriptions and 400 commits a second on crowded cores, had 1.0 s for a killed machine, 4.2 s for a silent one, and 9.8 s for [a slow leader](slow-nodes.md).
+The edge's record has the queries already. A worker says of each shape whether it derived it, and the edge then has the standby keep its scope, once. Any other shape is kept as it is. A rule on the edge, such as "the scope, if two queries share it", would have made scopes live that scan a table and that nobody reads.
 
-## A second reading
+## The receiver sets the pace
 
-A model that had not written the change asked three questions.
+An edge makes an *offer* of a few bytes, and sends the queries only when the worker answers. A deployment, a new node, a slow one and a lost one differ only in whether the old conversation goes on meanwhile, and in how urgent the offer is. The edge's two rates of moves and its count of standbys that were warming are gone.
 
-**Can it lose a committed change?** We found no way. The standby goes by memory only if the slot is at or before the remembered end, and it acknowledges nothing until it has read the saved log.
+- **A channel whose subscriptions have no change after its mark waits** until the worker has nothing else to do, or until a change comes or its client sends a frame.
+- **It is sent no checkpoint meanwhile,** only the edge's heartbeats. A checkpoint would need a proof that no member has a change, through migrations, related rows and `now()`. Without one, a wrong guess only delays a change.
+- **Every channel then waits for a turn,** whether it comes from an edge's offer or from a client. A round of the worker's tasks admits 128 queries. That needs no clock: an idle worker's rounds follow each other at once, and a busy one's changes wait for a few milliseconds at each step.
 
-**Can two leaders publish different transactions?** They cut batches differently, as any two leaders do. We suspected the migrations that no trigger announces, since the new leader repeats more than before. But Postgres keeps where each was placed until the slot has passed it.
-
-**Can it fork the saved log? Yes, in one unlikely case.** The standby proves Postgres's history against what it remembers and has heard. Suppose that it missed the last broadcasts, and Postgres was then restored with its RAM. It appended the new history after the saved end of the old one. Only a reader that had seen both would have noticed. A leader's first append now checks that it follows the saved log's last transaction.
-
-Our first repair only made the leader step down, and the test still failed. The next leader is proved against the newest transaction that anybody broadcast, which by then was of the new history. So the mismatch ends the epoch.
-
-**That repaired one direction of two,** as a third reader found. A former leader that had been cut off from NATS could come back after the restore, and append its unsaved end of the old history to its successor's. It had appended before, so nothing was checked. Every append is now checked unless the saved log ends where this writer left it. That reader also guessed that a promotion would have the same hole, but the saved log names its server, and refuses the former one.
-
-## What the campaign found
-
-Seed 9113 took 8.7, 8.9 and 7.6 s in three of its four losses. We first blamed its edges, since seed 9112 had none. But odd seeds have Postgres stream large transactions, and a new leader then often has to [start its stream again](streaming.md). Each attempt to lead began by reading the saved log, so the second attempt waited for the election. It now goes by memory too, unless the saved log has refused this leader.
-
-The same losses then took 0.9, 1.2 and 5.1 s, on crowded cores. **So the seed still fails.** In the silent zone four deliveries were just over its limit of 5 s. Four more were late around the starved edge, and we have not traced those.
-
-A leader that has led for over 10 s has no such memory. If its stream ends during an election, it waits, unless a standby takes over.
+The scheduler of narrowed queries was the first idea for those turns. But a user's first work in a round is free there, and every channel has another user. A lock that is held across a yield, as in `give_way`, admits only one in a round, which starves the queue when rounds are long.
