@@ -1,7 +1,8 @@
 //! Channels: many shapes on one connection, at one position. `docs/protocol.md` describes the protocol.
 //!
 //! On the side with the socket, `reception` carries out the client's `frames` and keeps a `record` of its shapes. Both
-//! transports, `websocket` and `post`, only carry its frames, and `local` does so with no connection.
+//! transports, `websocket` and `post`, only carry its frames, and `local` does so with no connection. A `poll` is a
+//! POST that ends early.
 //!
 //! On a worker, the serve role's [`Channel`](sv_serve::Channel) decides what may be sent. There `session` admits each
 //! `member`, and writes the answers in the transport's `encoding`.
@@ -13,6 +14,7 @@ pub mod local;
 mod member;
 pub mod names;
 pub mod opening;
+mod poll;
 pub mod post;
 pub mod queueing;
 mod reception;

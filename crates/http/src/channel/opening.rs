@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hyper::header::{self, HeaderMap, HeaderValue};
 use hyper::{Method, StatusCode, Uri, Version};
 
+use super::poll::Poll;
 use super::post::Post;
 use super::reception::{CHANNEL_BYTES, Reception};
 use super::websocket::{Handshake, Upgrade};
@@ -24,6 +25,7 @@ pub struct Opening {
     /// Whether it has credentials that a browser adds by itself.
     has_credentials: bool,
     handshake: Option<Handshake>,
+    poll: Result<Option<Poll>, Problem>,
 }
 
 pub enum Opened {
@@ -44,6 +46,7 @@ impl Opening {
                 .iter()
                 .any(|it| headers.contains_key(it)),
             handshake: Handshake::of(headers).filter(|_| version == Version::HTTP_11),
+            poll: Poll::of(uri.query()),
         }
     }
 
@@ -77,9 +80,9 @@ impl Opening {
                 Ok(Opened::WebSocket(Box::new(Upgrade::new(handshake, deflates, reception))))
             }
             (&Method::POST, _) => {
-                let wants_gzip = config.compress && accepts_gzip;
-                let reception = reception((Encoding::Events, wants_gzip))?;
-                Ok(Opened::Post(Box::new(Post { reception, body, wants_gzip })))
+                let (wants_gzip, poll) = (config.compress && accepts_gzip, self.poll?);
+                let reception = reception((Encoding::Events, wants_gzip && poll.is_none()))?;
+                Ok(Opened::Post(Box::new(Post { reception, body, wants_gzip, poll })))
             }
             _ => Err(Problem::other(
                 StatusCode::BAD_REQUEST,

@@ -11,6 +11,7 @@ use hyper::header::{CONTENT_ENCODING, HeaderValue};
 use tokio::time::timeout;
 
 use super::frames::{Close, MAX_FRAME_BYTES};
+use super::poll::Poll;
 use super::reception::{CHANNEL_BYTES, Incoming, Reception};
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;
@@ -24,11 +25,12 @@ pub struct Post {
     pub(super) reception: Box<Reception>,
     pub(super) body: hyper::body::Incoming,
     pub(super) wants_gzip: bool,
+    pub(super) poll: Option<Poll>,
 }
 
 impl Post {
     pub async fn answer(self: Box<Self>, patience: Duration) -> Result<Response, Problem> {
-        let Post { mut reception, body, wants_gzip } = *self;
+        let Post { mut reception, body, wants_gzip, poll } = *self;
         let too_slow = |_| Problem::other(StatusCode::REQUEST_TIMEOUT, "the request's body took too long");
         let evicted =
             |_| Problem::Unavailable("too much memory is held by requests that have no credentials");
@@ -38,8 +40,12 @@ impl Post {
         let opening = Abortable::new(timeout(patience, receive_frames(&mut reception, body)), eviction);
         opening.await.map_err(evicted)?.map_err(too_slow)??;
         reception.stranger = None;
-        let writes = reception.run(None::<stream::Empty<_>>).map(Ok);
-        let mut response = response::uncached(StatusCode::OK, Body::Pieces(writes.boxed()));
+        let shapes = reception.shapes();
+        let mut writes = reception.run(None::<stream::Empty<_>>);
+        if let Some(poll) = poll {
+            writes = poll.answer(writes, shapes, wants_gzip);
+        }
+        let mut response = response::uncached(StatusCode::OK, Body::Pieces(writes.map(Ok).boxed()));
         response::mark_as_events(response.headers_mut());
         response
             .headers_mut()

@@ -107,6 +107,10 @@ impl Reception {
         self.is_open
     }
 
+    pub fn shapes(&self) -> usize {
+        self.record.len()
+    }
+
     pub fn caller(&self) -> &Arc<Caller> {
         &self.caller
     }

@@ -36,7 +36,7 @@ const METHODS: HeaderValue = HeaderValue::from_static("GET, POST, HEAD, DELETE, 
 /// when a proxy allows credentials.
 const EXPOSED: HeaderValue = HeaderValue::from_static(
     "electric-handle,electric-offset,electric-schema,electric-cursor,electric-up-to-date,\
-     retry-after,sharedview-refetch-reason,sharedview-ticket",
+     retry-after,sharedview-refetch-reason,sharedview-refusal,sharedview-ticket",
 );
 /// A preflight's list of headers is echoed, unless it is longer than this.
 const MAX_ECHO_BYTES: usize = 2048;
@@ -321,6 +321,10 @@ fn document(content_type: &'static str, text: String) -> Response {
 
 pub fn finish(outcome: Result<Response, Problem>) -> Response {
     let mut response = outcome.unwrap_or_else(Problem::into_response);
+    // A client asks again after a gateway's refusal, which lacks this.
+    if response.status().is_client_error() {
+        response.headers_mut().insert("sharedview-refusal", HeaderValue::from_static("true"));
+    }
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
     response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED);
     response

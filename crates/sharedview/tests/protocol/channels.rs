@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::channel::{Channel, Checkpoint, Transport, entry};
-use crate::client::{Client, PATIENCE};
+use crate::client::{Client, Events, PATIENCE};
 use crate::{World, ids, options};
 
 const SCHEMA: &str = "CREATE TABLE projects (id int PRIMARY KEY, owner int);
@@ -182,6 +182,70 @@ async fn one_cursor_resumes_every_shape_after_a_restart() {
             .await;
         assert_eq!(checkpoint.changes.values().map(|it| ids(it)).collect::<Vec<_>>(), [[4], [4]]);
     }
+}
+
+#[tokio::test]
+async fn polls_bring_each_transaction_whole_and_end_by_themselves() {
+    let world = World::new(SCHEMA, &["--insecure", "--channel-heartbeat", "200ms"]).await;
+    let mut open = json!({ "type": "open", "shapes": [] });
+    for (id, url) in (0..).zip([PROJECTS, TASKS]) {
+        let shape = entry(id, url, &world.client.get(&format!("{url}&offset=-1")).await);
+        open["shapes"].as_array_mut().unwrap().push(shape);
+    }
+    // Returns the ids of the rows that have come for each shape, and whether a checkpoint has followed them.
+    let mut poll = async |client: &Client, query: &str| {
+        let response = client.open("POST", &format!("/v1/channel?{query}"), &open.to_string()).await;
+        let (mut events, mut frames) = (Events::of(response), Vec::new());
+        while let Some(frame) = events.event().await {
+            frames.push(frame);
+        }
+        assert_eq!(frames.pop().unwrap()["code"], 1000);
+        let (mut rows, mut is_whole) = ([Vec::new(), Vec::new()], false);
+        for frame in frames {
+            if let Some(messages) = frame["messages"].as_array() {
+                rows[frame["id"].as_u64().unwrap() as usize].extend(ids(messages));
+                is_whole = false;
+            } else if frame["type"] == "checkpoint" {
+                (open["cursor"], open["cursor_check"]) = (frame["position"].clone(), frame["check"].clone());
+                for joined in frame["joined"].as_array().into_iter().flatten() {
+                    let shape = &mut open["shapes"][joined["id"].as_u64().unwrap() as usize];
+                    (shape["handle"], shape["offset"]) = (joined["handle"].clone(), Value::Null);
+                    open["cursor_handle"] = joined["handle"].clone();
+                }
+                is_whole = true;
+            }
+        }
+        (rows, is_whole)
+    };
+    let gzip = world.client.with("accept-encoding", "gzip");
+    for (id, client) in (3..).zip([&world.client, &gzip, &Client { http2: true, ..gzip.clone() }]) {
+        assert_eq!(poll(client, "poll=now").await, ([vec![], vec![]], true));
+        assert_eq!(poll(client, "poll=news").await, ([vec![], vec![]], true));
+        let insert = new_project(id);
+        let changes = async {
+            loop {
+                if let (rows, true) = poll(client, "poll=news").await
+                    && rows.iter().any(|it| !it.is_empty())
+                {
+                    return rows;
+                }
+            }
+        };
+        assert_eq!(tokio::join!(changes, world.sql(&insert)).0, [vec![id], vec![id]]);
+    }
+
+    world.sql("INSERT INTO projects SELECT id, 1 FROM generate_series(10, 9009) id").await;
+    let ([projects, _], is_whole) = loop {
+        match poll(&gzip, "poll=news&most_bytes=100000").await {
+            ([projects, _], _) if projects.is_empty() => {}
+            answer => break answer,
+        }
+    };
+    assert!(projects.len() < 9000 && !is_whole);
+    assert_eq!(poll(&gzip, "poll=now").await, ([(10..=9009).collect(), vec![]], true));
+
+    let refusal = world.client.request("POST", "/v1/channel?poll=yes", "").await;
+    assert_eq!((refusal.status, refusal.header("sharedview-refusal")), (400, "true"));
 }
 
 #[tokio::test]
