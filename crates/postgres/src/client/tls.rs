@@ -15,6 +15,7 @@ use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStor
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
 use x509_parser::certificate::X509Certificate;
+use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 use x509_parser::signature_algorithm::SignatureAlgorithm;
 
@@ -119,6 +120,27 @@ fn parse<'a>(certificate: &'a CertificateDer<'_>) -> Result<X509Certificate<'a>,
     Ok(parsed)
 }
 
+/// libpq goes by the subject's first common name, unless the certificate has an alternative name of the host's kind.
+fn has_common_name(certificate: &X509Certificate<'_>, host: &ServerName<'_>) -> bool {
+    let Ok(alternatives) = certificate.subject_alternative_name() else { return false };
+    let is_of_its_kind = |name: &GeneralName<'_>| match name {
+        GeneralName::DNSName(_) => matches!(host, ServerName::DnsName(_)),
+        GeneralName::IPAddress(_) => matches!(host, ServerName::IpAddress(_)),
+        GeneralName::Invalid(..) => true,
+        _ => false,
+    };
+    let name = certificate.subject().iter_common_name().next().and_then(|it| it.as_str().ok());
+    let Some(name) =
+        name.filter(|_| !alternatives.iter().flat_map(|it| &it.value.general_names).any(is_of_its_kind))
+    else {
+        return false;
+    };
+    let host = host.to_str();
+    let domains = name.strip_prefix("*.").zip(host.split_once('.'));
+    name.eq_ignore_ascii_case(&host)
+        || domains.is_some_and(|(named, (_, own))| !named.is_empty() && named.eq_ignore_ascii_case(own))
+}
+
 /// The `tls-server-end-point` of RFC 5929: the certificate, hashed with the hash function of its own signature, or
 /// with SHA-256 if that is weaker.
 fn channel_binding(certificate: &CertificateDer<'_>) -> Option<Vec<u8>> {
@@ -169,15 +191,26 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         if let Some(roots) = &self.roots {
-            let parsed = ParsedCertificate::try_from(certificate)?;
+            let parsed = || ParsedCertificate::try_from(certificate);
             // A self-signed server certificate is commonly given as its own root.
             if !roots.contains(certificate) {
                 let mut store = RootCertStore::empty();
                 store.add_parsable_certificates(roots.iter().cloned());
-                verify_server_cert_signed_by_trust_anchor(&parsed, &store, chain, now, self.algorithms.all)?;
+                verify_server_cert_signed_by_trust_anchor(
+                    &parsed()?,
+                    &store,
+                    chain,
+                    now,
+                    self.algorithms.all,
+                )?;
             }
-            if self.check_name {
-                verify_server_name(&parsed, name)?;
+            // OpenSSL applies an authority's constraints on names to the common name too, and rustls does not.
+            let is_unconstrained = |it| parse(it).is_ok_and(|it| matches!(it.name_constraints(), Ok(None)));
+            if self.check_name
+                && !(has_common_name(&parse(certificate)?, name)
+                    && chain.iter().chain(roots).all(is_unconstrained))
+            {
+                verify_server_name(&parsed()?, name)?;
             }
         }
         Ok(ServerCertVerified::assertion())
@@ -204,5 +237,38 @@ impl ServerCertVerifier for Verifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.algorithms.supported_schemes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_common_name_counts_unless_an_alternative_name_has_the_hosts_kind() {
+        for (subject, extension, host, is_trusted) in [
+            ("/CN=DB.example", "keyUsage=digitalSignature", "db.example", true),
+            ("/CN=db.example", "keyUsage=digitalSignature", "other.example", false),
+            ("/CN=other.example/CN=db.example", "keyUsage=digitalSignature", "db.example", false),
+            ("/CN=*.db.example", "keyUsage=digitalSignature", "a.db.example", true),
+            ("/CN=*.db.example", "keyUsage=digitalSignature", "a.b.db.example", false),
+            ("/CN=*.db.example", "keyUsage=digitalSignature", "db.example", false),
+            ("/CN=db.example", "subjectAltName=DNS:other.example", "db.example", false),
+            ("/CN=db.example", "subjectAltName=DNS:other.example", "other.example", true),
+            ("/CN=db.example", "subjectAltName=IP:127.0.0.1", "db.example", true),
+            ("/CN=127.0.0.1", "subjectAltName=DNS:db.example", "127.0.0.1", true),
+            ("/CN=127.0.0.1", "subjectAltName=IP:127.0.0.2", "127.0.0.1", false),
+        ] {
+            let made = std::process::Command::new("openssl")
+                .args(["req", "-new", "-x509", "-nodes", "-newkey", "ed25519", "-keyout", "/dev/null"])
+                .args(["-subj", subject, "-addext", extension])
+                .output();
+            let certificate = CertificateDer::from_pem_slice(&made.unwrap().stdout).unwrap();
+            let algorithms = rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+            let verifier = Verifier { roots: Some(vec![certificate.clone()]), check_name: true, algorithms };
+            let name = ServerName::try_from(host).unwrap();
+            let verdict = verifier.verify_server_cert(&certificate, &[], &name, &[], UnixTime::now());
+            assert_eq!(verdict.is_ok(), is_trusted, "{subject} {extension} {host}");
+        }
     }
 }
