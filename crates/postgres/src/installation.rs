@@ -264,6 +264,12 @@ fn with_grants(server: &Server, target: &Target, scripts: &[&str]) -> String {
     as_one_statement(target, &[&[LEAVE_OTHERS_ALONE], scripts].concat(), &grants)
 }
 
+/// If this script installs or upgrades the schema, returns the grants with which it ends.
+pub fn grants_of_installer(script: &str) -> Option<&str> {
+    let (_, last) = script.rsplit_once("$part$;\n")?;
+    last.starts_with("GRANT USAGE ON SCHEMA").then_some(last.rsplit_once("END $script")?.0)
+}
+
 /// Makes or repairs whatever needs it, apart from the slot.
 pub async fn install(
     connection: &mut Connection,

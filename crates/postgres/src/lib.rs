@@ -85,5 +85,6 @@ mod zone;
 pub use config::{Config, SlotPolicy};
 pub use describe::Describer;
 pub use doctor::{Finding, Severity, doctor, install_sql};
+pub use installation::grants_of_installer;
 pub use setup::uninstall;
 pub use source::PostgresSource;

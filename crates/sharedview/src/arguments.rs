@@ -56,6 +56,9 @@ pub struct DoctorArguments {
     /// Only print the SQL with which a superuser installs the engine's schema and event triggers.
     #[arg(long)]
     pub install_sql: bool,
+    /// Write the SQL of the engine's own schema to this file, and print a line by which psql includes it.
+    #[arg(long, value_name = "FILE", conflicts_with = "install_sql")]
+    pub installer: Option<PathBuf>,
 }
 
 /// The flags of `serve`. They do not implement `Debug`, so that no secret can be logged by accident.

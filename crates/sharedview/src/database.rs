@@ -1,6 +1,9 @@
 //! The commands that need the database and no running node: `doctor` and `uninstall`.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest;
 use sv_model::one_line;
 use sv_ports::{LogEnd, LogWriter};
 use sv_postgres::{Config, Finding, Severity, SlotPolicy};
@@ -37,7 +40,9 @@ pub fn print_findings(findings: &[Finding]) {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn doctor(DoctorArguments { source, nats, install_sql }: &DoctorArguments) -> Result<()> {
+pub async fn doctor(
+    DoctorArguments { source, nats, install_sql, installer }: &DoctorArguments,
+) -> Result<()> {
     if *install_sql {
         println!("{}", sv_postgres::install_sql(&source.config()?).await?);
         return Ok(());
@@ -46,12 +51,33 @@ pub async fn doctor(DoctorArguments { source, nats, install_sql }: &DoctorArgume
     if nats.nats.is_some() {
         findings.extend(examine_log(nats, &source.name).await);
     }
+    if let Some(path) = installer {
+        findings.iter_mut().try_for_each(|finding| set_installer_apart(finding, path))?;
+    }
     print_findings(&findings);
     ensure!(findings.iter().all(|finding| finding.severity != Severity::Error), "this database is not ready");
     match findings.iter().any(|finding| finding.severity == Severity::Warning) {
         true => println!("-- The engine can start on this database, but read the warnings above."),
         false => println!("-- This database is ready."),
     }
+    Ok(())
+}
+
+/// The installer has thousands of lines, among which an administrator would not find what concerns their own tables.
+fn set_installer_apart(finding: &mut Finding, path: &Path) -> Result<()> {
+    let Some(grants) = sv_postgres::grants_of_installer(&finding.fix) else { return Ok(()) };
+    let grants = String::from_iter(
+        grants.split(['\n', '\r']).filter(|it| !it.is_empty()).map(|it| format!("--   {it}\n")),
+    );
+    let script = format!("{}\n", finding.fix);
+    std::fs::write(path, &script).with_context(|| format!("{} cannot be written", path.display()))?;
+    let hash = digest::digest(&digest::SHA256, script.as_bytes());
+    let hash = String::from_iter(hash.as_ref().iter().map(|byte| format!("{byte:02x}")));
+    let path = std::path::absolute(path)?.display().to_string();
+    let path = path.replace('\\', r"\\").replace('\'', "''").replace('\n', r"\n");
+    finding.fix = format!(
+        "-- This file sets up the engine's own schema. Its SHA-256 is {hash}, and it ends with:\n{grants}\\include '{path}'"
+    );
     Ok(())
 }
 

@@ -92,6 +92,14 @@ async fn a_role_that_owns_nothing_syncs_after_the_printed_sql_and_uninstall_remo
     let doctor = || run(&["doctor", "--database-url", &url]);
     let (ready, said) = doctor();
     assert!(!ready);
+    let folder = tempfile::tempdir().unwrap();
+    let installer = folder.path().join("installer.sql").display().to_string();
+    let short = run(&["doctor", "--database-url", &url, "--installer", &installer]).1;
+    assert!(
+        short.contains(&format!("\n\\include '{installer}'\n")) && short.contains("--   GRANT USAGE"),
+        "{short}"
+    );
+    assert!(short.lines().count() < 100 && said.contains(&std::fs::read_to_string(&installer).unwrap()));
     // As psql would, but for ALTER SYSTEM, which cannot share a string with anything else.
     let sql = said.lines().filter(|line| !line.starts_with("error:") && !line.starts_with("ALTER SYSTEM"));
     postgres.execute(&sql.collect::<Vec<_>>().join("\n")).await.unwrap();
