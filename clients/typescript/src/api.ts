@@ -18,7 +18,7 @@ export type Status = "loading" | "live" | "behind" | "error"
 /** A client is `idle` while it has no query that could load, and `connecting` until one has. Then it is as its queries are. */
 export type ClientStatus = "idle" | "connecting" | "live" | "behind" | "closed"
 
-export type Transport = "websocket" | "sse"
+export type Transport = "websocket" | "sse" | "poll"
 
 export type Value = string | number | bigint | boolean | Date | readonly (Value | null)[]
 
@@ -43,7 +43,7 @@ export interface ClientOptions {
   raw?: boolean
   /** More parsers, or others, by the name of the type. */
   parsers?: Parsers
-  /** By default a WebSocket is tried first, if the runtime has one, and then server-sent events over POST. */
+  /** By default the client tries a WebSocket, if the runtime has one, then server-sent events, and then long polls. */
   transport?: Transport
   fetch?: (url: string, init: RequestInit) => Promise<Response>
   /** For a runtime that has none, such as Node 20. The class of the `ws` package will do. */
@@ -169,6 +169,11 @@ export interface Client {
   get<T = Row>(key: RowKey): T | undefined
   /** Asks for the token and all tickets again, and retries queries that failed. Call it when the user signs in or out. */
   refresh(): Promise<void>
+  /** Disconnects, and makes no request until `resume`. Queries keep their rows, and writes wait. */
+  pause(): void
+  resume(): void
+  /** Gives up every connection and request, and tries again at once. Call it when the device's network has changed. */
+  reconnect(): void
   /** Resolves when the store has the present state, and rejects if that write fails. */
   saved(): Promise<void>
   /** Disconnects for good, and resolves when the last write to the store has ended. `erase` empties the store, or rejects. */

@@ -71,6 +71,7 @@ export class LiveClient implements Client {
       release: (query, key, keep) => this.#release(query, key, keep),
       call: (listeners, argument) => this.#call(listeners, argument),
     }
+    this.#followPage()
     const { store } = options
     this.#ownership = new Ownership(this.parts(), (user) => this.#device?.identify(user))
     this.#restored = store && "load" in store ? this.#restore(store) : Promise.resolve()
@@ -149,6 +150,26 @@ export class LiveClient implements Client {
     this.#ownership.refreshed()
     this.#dispatch({ type: "refresh" })
     await this.#network.refreshTickets()
+  }
+
+  pause() {
+    this.#network.reachability.setPaused(true)
+  }
+
+  resume() {
+    this.#network.reachability.setPaused(false)
+  }
+
+  reconnect() {
+    this.#network.reachability.reconnect()
+  }
+
+  /** A hidden page stays connected, since it may lead other tabs, or notify its user. */
+  #followPage() {
+    if (!globalThis.document?.addEventListener) return
+    const { signal } = this.#closed
+    globalThis.addEventListener?.("online", () => this.reconnect(), { signal })
+    document.addEventListener("visibilitychange", () => this.#network.reachability.wake(), { signal })
   }
 
   async saved(): Promise<void> {

@@ -16,7 +16,7 @@ import type { Column, Delta, Label, QueryKey, Relation, ResumeToken, RowKey, Sav
 import { copyOf, seedOf } from "./growth.js"
 import { isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
-import { describe, isTransient, MAX_SHAPES, refusesOffset } from "./protocol.js"
+import { describe, isTransient, MAX_CUTS, MAX_DENIALS, MAX_SHAPES, refusesOffset } from "./protocol.js"
 import { isRelationKey, keysOfWholeQueries, resultKeys } from "./related.js"
 import { type Advance, type Changes, type Edit, State } from "./state.js"
 
@@ -63,8 +63,8 @@ export type Event =
   /** The proxy will give no new ticket. */
   | ({ type: "revoked" } & Refusal)
   | NodeFrame
-  /** The link has been replaced on purpose, or else lost. */
-  | { type: "disconnected"; isPlanned: boolean }
+  /** The link has been replaced on purpose, or else lost. It `isCut` unless the client has ended it. */
+  | { type: "disconnected"; isPlanned: boolean; isCut?: boolean }
   /** The channel as a whole was refused. */
   | { type: "rejected"; error: QueryError }
   /** The others will wait no longer for these. */
@@ -120,6 +120,8 @@ interface Life {
   parts: Part[]
   relations?: readonly Relation[]
   aside: Message[][]
+  /** How many links have been cut among its changes, since it last accepted any. */
+  cuts?: number
   isWhole: boolean
   /** It goes on from rows that were exact at the cursor, and is no refetch. */
   isResuming?: boolean
@@ -235,7 +237,7 @@ export class Core {
     else if (event.type === "changes" && life) this.#keepAside(life, event.messages)
     else if (event.type === "checkpoint") this.#accept(event)
     else if ((event.type === "refused" || event.type === "ended") && life) this.#takeRefusal(life, event)
-    else if (event.type === "disconnected") this.#disconnect(event.isPlanned)
+    else if (event.type === "disconnected") this.#disconnect(event.isPlanned, event.isCut)
     else if (event.type === "rejected") this.#reject(event.error)
     else if (event.type === "revoked" && life) this.#fail(life.query, errorOf(event), !isVerdict(event))
     else if (event.type === "impatient") {
@@ -466,6 +468,7 @@ export class Core {
     // With no member there is no handle to say which history the position is in.
     if (members.length === 0) return
     for (const life of this.#onChannel()) if (life.stage === OUT) this.#rejoin(life)
+    for (const life of members) if (life.aside.length > 0) life.cuts = 0
     for (const life of members) for (const messages of life.aside.splice(0)) applyMessages(life, messages)
     for (const life of members) if (life.groups) this.#settle(life, life.groups)
     this.#cursor = { cursor: position, cursor_handle: members[0]!.handle, cursor_check: check }
@@ -493,15 +496,18 @@ export class Core {
     const isEnded = type === "ended"
     const wasMember = life.stage === MEMBER
     if (isEnded) life.stage = wasMember ? OUT : FETCHING
+    const isGateways = !isEnded && !isProxied(query.key) && status !== 401 && !("sharedview-refusal" in headers)
+    // An earlier engine marks no refusal either, so only one that is not JSON is waited out unseen.
+    const isBrief = isGateways && typeof body === "string" && !("location" in headers) && query.failures < MAX_DENIALS
     // A node takes an offset that is far beyond the end of the log for a mistake, but ours came from a node.
     if (status === 409 || ((isEnded || life.offset !== "-1") && refusesOffset(status, body))) {
       if (query.wasDiverted) return this.#fail(query, new QueryError("the proxy may have another user", 401))
       if (headers["sharedview-refetch-reason"] === "other_query") this.#doubtUser(query)
       this.#refetch(query, headers["electric-handle"])
-    } else if (!isTransient(status) && (status !== 401 || (!isEnded && query.wasUnauthorized))) {
+    } else if (!isTransient(status) && !isBrief && (status !== 401 || (!isEnded && query.wasUnauthorized))) {
       // The engine marks a first sync's refusal if it may pass. Any other is a proxy's verdict, or has cost a read of rows.
       const wasServed = wasMember || (life.offset !== "-1" && !query.refusals && !isDenial(status))
-      this.#fail(query, error, wasServed || status === 404 || "retry-after" in headers)
+      this.#fail(query, error, wasServed || isGateways || status === 404 || "retry-after" in headers)
     } else if (isEnded && wasMember) {
       this.#resumeWithout(life, status)
     } else {
@@ -535,7 +541,13 @@ export class Core {
   }
 
   /** The next link sends again whatever followed the last checkpoint, and may have its first at an earlier position. */
-  #disconnect(isPlanned: boolean) {
+  #disconnect(isPlanned: boolean, isCut?: boolean) {
+    const sizeOf = ({ aside }: Life) => aside.reduce((size, messages) => size + messages.length, 0)
+    const cut = isCut ? this.#onChannel().filter((life) => life.stage !== OUT && life.aside.length > 0) : []
+    for (const life of cut) life.cuts = (life.cuts ?? 0) + 1
+    // The others' changes may get through without those of the largest.
+    const [largest] = cut.filter(({ cuts }) => cuts! >= MAX_CUTS).sort((a, b) => sizeOf(b) - sizeOf(a))
+    if (largest) this.#takeRefusal(largest, { type: "refused", id: largest.id, status: 409, headers: {}, body: "" })
     for (const life of this.#lives.values()) {
       life.aside = []
       if (life.stage === OUT) life.stage = MEMBER

@@ -27,7 +27,27 @@ export const withLimit = (key: QueryKey, limit: number): QueryKey => key.replace
 
 export function withParameters(url: string, parameters: Record<string, string | number | undefined>): string {
   const given = Object.entries(parameters).filter((pair): pair is [string, string] => pair[1] !== undefined)
-  return given.length > 0 ? `${url}${url.includes("?") ? "&" : "?"}${new URLSearchParams(given)}` : url
+  const search = given.map((pair) => pair.map(encode).join("=")).join("&")
+  return given.length > 0 ? `${url}${url.includes("?") ? "&" : "?"}${search}` : url
+}
+
+/** As `URLSearchParams` does it, which older versions of React Native have only in part. Saved keys depend on every byte. */
+export const encode = (text: string): string =>
+  encodeURIComponent(`${text}`.replace(/[\ud800-\udfff]/gu, "\ufffd")).replace(/[!'()~]|%20/g, (it) =>
+    it.length > 1 ? "+" : `%${it.charCodeAt(0).toString(16).toUpperCase()}`,
+  )
+
+/** The parameters of a key, in their order. A proxy's URL may have any text, which is left as it is if it is not encoded. */
+export function parametersOf(url: string): [string, string][] {
+  const decode = (text = "") => {
+    try {
+      return decodeURIComponent(text.replaceAll("+", " "))
+    } catch {
+      return text
+    }
+  }
+  const pairs = url.split("?")[1]?.split("&").filter(Boolean) ?? []
+  return pairs.map((pair) => /([^=]*)=?(.*)/s.exec(pair)!).map(([, name, value]) => [decode(name), decode(value)])
 }
 
 export function keyOf(query: string | ProxiedQuery | TableQuery, options: NamedQuery = {}): QueryKey {

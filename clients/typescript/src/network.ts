@@ -1,6 +1,6 @@
 // Carries out the core's effects on the network, and adds the credentials, which the core never sees.
 
-import type { ClientOptions, Transport } from "./api.js"
+import type { ClientOptions } from "./api.js"
 import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
@@ -8,6 +8,7 @@ import { isPersonal, isProxied, urlOf, withParameters } from "./keys.js"
 import { kindOf, suitsChannel } from "./openings.js"
 import { type Answer, type Asker, ask, type Fetch, refusal } from "./pages.js"
 import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
+import { Reachability } from "./reachability.js"
 import { backOff, sleep, type Timer } from "./timing.js"
 import { Token } from "./token.js"
 
@@ -35,6 +36,7 @@ interface Requests extends Asker {
 
 export class Network {
   declare readonly token: Token
+  declare readonly reachability: Reachability
   readonly #url: string
   readonly #options: ClientOptions
   readonly #fetch: Fetch
@@ -65,12 +67,15 @@ export class Network {
     const { transport } = options
     const WebSocket = (options.WebSocket ?? globalThis.WebSocket) as typeof globalThis.WebSocket | undefined
     if (transport === "websocket" && !WebSocket) throw new TypeError("this runtime has no WebSocket: pass one")
-    if (transport && !["websocket", "sse"].includes(transport)) throw new TypeError("`transport` is websocket or sse")
-    const transports: Transport[] = transport ? [transport] : WebSocket ? ["websocket", "sse"] : ["sse"]
+    if (transport && !["websocket", "sse", "poll"].includes(transport))
+      throw new TypeError("`transport` is websocket, sse or poll")
     this.#url = engineUrl(options.url)
     this.#options = options
     // A browser's `fetch` refuses to be called as a method of anything else.
     this.#fetch = (url, init) => (options.fetch ?? fetch)(url, init)
+    this.reachability = new Reachability(async (signal) =>
+      this.#fetch(`${this.#url}/v1/health`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal }),
+    )
     this.#core = core
     this.#dispatch = dispatch
     this.token = new Token(options.token, {
@@ -83,7 +88,7 @@ export class Network {
     // React Native has no `crypto`.
     const client = `${globalThis.crypto?.randomUUID?.() ?? Math.random()}`
     this.#connection = new Connection(
-      { url: `${this.#url}/v1/channel`, fetch: this.#fetch, WebSocket, transports },
+      { url: `${this.#url}/v1/channel`, fetch: this.#fetch, WebSocket, transport, reachability: this.reachability },
       {
         prepare: () => this.#prepare(),
         opening: () => {
@@ -151,6 +156,7 @@ export class Network {
   close() {
     this.#closed.abort()
     this.token.close()
+    this.reachability.close()
     this.#connection.close()
     for (const id of this.#lives.keys()) this.#forget(id)
   }
@@ -223,7 +229,8 @@ export class Network {
     const record = offset === "-1" ? this.#core.queries.get(query) : undefined
     if (record) record.comparison ??= compare?.(query, this.#core.state)
     const comparison = record?.comparison
-    if (failures || refusals) await sleep((life.retryAfter ?? 0) + backOff(failures, refusals), life.ended.signal)
+    if (failures || refusals)
+      await this.reachability.wait((life.retryAfter ?? 0) + backOff(failures, refusals), life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
     const place = {
@@ -277,10 +284,11 @@ export class Network {
   async #ask(
     life: Requests,
     place: Record<string, string | number | undefined>,
-    init: RequestInit,
+    given: RequestInit,
     divert?: () => boolean,
   ): Promise<Answer | undefined> {
     const { id, query, patience, ended } = life
+    const init = { ...given }
     if (isPersonal(query)) {
       const waiting = new AbortController()
       const tooSlow = sleep(patience, waiting.signal).then(() => ({ error: "it has not answered" }))
@@ -291,6 +299,12 @@ export class Network {
       if (this.token.text) init.headers = { authorization: `Bearer ${this.token.text}` }
     }
     if (ended.signal.aborted || divert?.()) return
+    if (this.reachability.isPaused) {
+      // `refresh` waits for tickets.
+      if (place.offset === "now") return refusal(id, 503, "the client is paused")
+      await this.reachability.wait(0, ended.signal)
+      return this.#ask(life, place, given)
+    }
     const url = withParameters((isProxied(query) ? "" : this.#url) + this.#pathOf(query), {
       ...place,
       schema_in_body: life.hasFailed,
@@ -298,7 +312,8 @@ export class Network {
     // The app's own `fetch` may take a relative URL where there is no page.
     if (!this.#options.fetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
     const era = this.#era
-    const answer = await ask(this.#fetch, life, url, init)
+    const answer = await ask(this.#fetch, this.reachability, life, url, init)
+    if (!answer) return this.#ask(life, place, given)
     if (era !== this.#era && isProxied(query)) {
       if (place.offset === "now" || answer.event.type !== "page") return refusal(id, 503, "there is a new token")
       // A slow page may never fit between two changes. It is kept, since the node tells if a new ticket is another shape's.
@@ -344,8 +359,9 @@ export class Network {
 
 function resolve(given: string): string | undefined {
   try {
-    const { protocol, href } = new URL(given, globalThis.location?.href)
-    return /^https?:$/.test(protocol) ? href : undefined
+    // Older versions of React Native have little more of this class.
+    const { href } = new URL(given, globalThis.location?.href)
+    return /^https?:\/\/./.test(href) ? href : undefined
   } catch {
     return undefined
   }

@@ -3,6 +3,8 @@
 import type { Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import { isProxied } from "./keys.js"
+import { MAX_CUTS } from "./protocol.js"
+import type { Reachability } from "./reachability.js"
 import type { Timer } from "./timing.js"
 
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>
@@ -21,17 +23,30 @@ export interface Asker {
   readonly ended: AbortController
   /** How many milliseconds it may be silent. It doubles each time that it runs out. */
   patience: number
+  /** How many responses in a row have been cut among changes. */
+  cuts?: number
 }
 
 export function refusal(id: number, status: number, body: unknown, headers = {}): Answer {
   return { event: { type: "refused", id, status, headers, body } }
 }
 
-export async function ask(fetch: Fetch, life: Asker, url: string, init: RequestInit): Promise<Answer> {
+/** Returns nothing if the request should be made again at once, or when the client has been resumed. */
+export async function ask(
+  fetch: Fetch,
+  reachability: Reachability,
+  life: Asker,
+  url: string,
+  init: RequestInit,
+): Promise<Answer | undefined> {
   const { id, query, patience, ended } = life
   const request = new AbortController()
   const abort = () => request.abort()
-  let timer: Timer | undefined
+  let [text, isRestarted, timer]: [string, boolean, Timer?] = ["", false]
+  const watch = reachability.watch(() => {
+    isRestarted = true
+    abort()
+  })
   const expectMore = () => {
     clearTimeout(timer)
     if (!request.signal.aborted) timer = setTimeout(abort, patience)
@@ -45,12 +60,14 @@ export async function ask(fetch: Fetch, life: Asker, url: string, init: RequestI
       if (!response || response.headers.has("location")) throw error
       return response
     })
-    let text = ""
     await readText(response, (more) => {
       text += more
+      watch.heard()
       expectMore()
     })
-    return interpret(id, query, response, text)
+    const answer = interpret(id, query, response, text)
+    if (answer.event.type === "page") life.cuts = 0
+    return answer
   }
   // Node 20 never finishes reading a body that is aborted while it is being inflated.
   const aborted = new Promise<never>((_, reject) => request.signal.addEventListener("abort", () => reject("silence")))
@@ -59,13 +76,16 @@ export async function ask(fetch: Fetch, life: Asker, url: string, init: RequestI
   try {
     return await Promise.race([read(), aborted])
   } catch (error) {
-    // The changes since the last page are more than a string can hold. A new first sync comes in pages.
-    if (error instanceof RangeError) return refusal(id, 409, undefined)
+    if (isRestarted) return
+    if (/"op_position":\d/.test(text)) life.cuts = (life.cuts ?? 0) + 1
+    // The changes since the last page are more than a string can hold, or a connection carry. A first sync comes in pages.
+    if (error instanceof RangeError || life.cuts === MAX_CUTS) return refusal(id, 409, undefined)
     const cause = error instanceof Error && error.cause ? ` (${error.cause})` : ""
     if (request.signal.aborted) life.patience *= 2
     return refusal(id, 503, `no whole response: ${error}${cause}`)
   } finally {
     clearTimeout(timer)
+    watch.end()
     ended.signal.removeEventListener("abort", abort)
   }
 }

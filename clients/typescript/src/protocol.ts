@@ -107,6 +107,12 @@ export interface PageFrame {
 
 export const MAX_SHAPES = 1000
 
+/** A transaction cannot be resumed halfway, and a first sync can. So a query refetches once one has been cut this often. */
+export const MAX_CUTS = 3
+
+/** A 4xx that may be a gateway's counts only after so many in a row, which take 9 s. */
+export const MAX_DENIALS = 12
+
 /** Whether the same request may succeed later, or on another node. */
 export const isTransient = (status: number): boolean => status === 408 || status === 429 || status >= 500
 

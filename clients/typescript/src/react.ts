@@ -15,7 +15,7 @@ import {
 } from "react"
 import type { Client, ClientStatus, NamedQuery, ProxiedQuery, Row, Snapshot, TableQuery } from "./api.js"
 import type { LiveClient } from "./client.js"
-import { limitOf } from "./keys.js"
+import { keyOf, limitOf } from "./keys.js"
 import type { LiveQuery } from "./query.js"
 import { LOADING, type Opener, Session } from "./react/session.js"
 import type { Checked, KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
@@ -68,6 +68,37 @@ export function useQuery<T = Row>(definition: ProxiedQuery | TableQuery | null):
 export function useQuery(what: Definition, options?: NamedQuery): Snapshot<unknown> {
   return useSnapshot("fixed", what, options).snapshot
 }
+
+/**
+ * Like `useQuery`, but the component is suspended while the query is `loading`, and throws its `error` if that is refused.
+ * It is suspended again if the query is `loading` again, as when the user changes.
+ */
+export function useSuspenseQuery<Name extends PlainName>(name: Name): Snapshot<RowOf<Name>>
+export function useSuspenseQuery<Name extends KnownName, const Options extends OptionsOf<Name>>(
+  name: Name,
+  options: Checked<Name, Options>,
+): Snapshot<ResultOf<Name, Options>>
+export function useSuspenseQuery<T = Row>(name: OtherName<T>, options?: NamedQuery): Snapshot<T>
+export function useSuspenseQuery<T = Row>(definition: ProxiedQuery | TableQuery): Snapshot<T>
+export function useSuspenseQuery(what: NonNullable<Definition>, options?: NamedQuery): Snapshot<unknown> {
+  const { session, key, snapshot } = useSnapshot("fixed", what, options)
+  const isFromServer = useSyncExternalStore(
+    never,
+    () => false,
+    () => true,
+  )
+  // Signing out closes the client before its components go.
+  if (session.client.status === "closed" && !isFromServer) throw new Promise(() => {})
+  if (snapshot.status === "error") throw snapshot.error
+  if (snapshot.status !== "loading") return snapshot
+  // React then sends the fallback, and renders the component in the browser.
+  if (isFromServer) throw new Error("the server's page lacks this query: wait for it before `dehydrate`")
+  // A mistake in the arguments is thrown here, since React ignores why a promise has ended.
+  keyOf(what, options)
+  throw session.awaited(key, (client) => (client as LiveClient).query(what, options))
+}
+
+const never = () => () => {}
 
 export interface List<T = Row> extends Snapshot<T> {
   /** The list is full, so there may be more rows. */
@@ -177,7 +208,7 @@ function useSnapshot(kind: string, what: Definition, options: NamedQuery | undef
   const key = JSON.stringify([kind, what, options], keepNumbersApart)
   // The key stands for the arguments, which are new objects in every render.
   const { subscribe, current, rendered } = useMemo(() => {
-    if (what === null) return { subscribe: () => () => {}, current: () => LOADING, rendered: () => LOADING }
+    if (what === null) return { subscribe: never, current: () => LOADING, rendered: () => LOADING }
     const open: Opener = (client) => (client as LiveClient).query(what, options)
     return {
       subscribe: (listener: () => void) => session.subscribe(key, open, listener),

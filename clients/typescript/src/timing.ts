@@ -25,7 +25,7 @@ export function sleep(time: number, signal: AbortSignal): Promise<void> {
       signal.removeEventListener("abort", end)
       resolve()
     }
-    const timer = setTimeout(end, signal.aborted ? 0 : time)
+    const timer = time < Infinity || signal.aborted ? setTimeout(end, signal.aborted ? 0 : time) : undefined
     signal.addEventListener("abort", end)
   })
 }

@@ -1,4 +1,4 @@
-// The two ways to carry a channel's frames.
+// The ways to carry a channel's frames. A poll is a POST that the node ends.
 
 import { QueryError } from "./api.js"
 import { type Fetch, lenientJson, readText } from "./pages.js"

@@ -347,3 +347,39 @@ for (const isOrdered of [false, true]) {
     }
   })
 }
+
+story(
+  "SQLite shows the open queries before it reads a large one that is not open",
+  async (world) => {
+    const database = new sqlite.Database()
+    let [characters, onLargeRead] = [0, () => {}]
+    const store = sqliteStore((sql, values) => {
+      const rows = database.all(sql, values)
+      characters += JSON.stringify(rows).length
+      if (characters > 50_000) onLargeRead()
+      return rows
+    })
+    world.start({ store })
+    for (const name of ["least", "others"]) world.open(name)
+    await world.agrees()
+    world.database.commit(({ b }) => {
+      for (let id = 100; id < 2200; id++) b.rows.set(`${id}`, { id: `${id}`, owner: "ben", n: "0", note: null })
+    })
+    await world.run(100)
+    await world.client.close()
+
+    characters = 0
+    world.start({ store })
+    const least = world.open("least")
+    const statuses = new Set<string>()
+    onLargeRead = () => statuses.add(least.status)
+    await world.clock.pass(500)
+    assert.deepEqual(statuses, new Set(["behind"]))
+    assert(world.open("others").rows.length > 2000)
+    await world.agrees(100)
+    assert.equal(world.firstSyncs, 2)
+    await world.client.close()
+    database.close()
+  },
+  { transport: "websocket" },
+)

@@ -5,6 +5,8 @@ import { ENGINE, HEARTBEAT, type Link, PROXY, TICKET_LIFETIME } from "./model/en
 import { story } from "./model/story.js"
 import { tokenOf, type World } from "./model/world.js"
 
+/** The engine's own refusals have it. */
+const MARK = { "sharedview-refusal": "true" }
 const linkOf = (world: World): Link => [...world.engine.links][0]!
 const opens = ({ engine }: World) => engine.log.filter((it) => typeof it !== "string" && it.type === "open")
 
@@ -417,7 +419,7 @@ for (const kind of ["checkpoint", "request"]) {
     await follow(world, "mine")
     const denied = world.open("others")
     await world.clock.pass(0)
-    world.engine.requests[0]!.answer(new Response("", { status: 403 }))
+    world.engine.requests[0]!.answer(new Response("", { status: 403, headers: MARK }))
     await world.run()
     assert.equal(denied.status, "error")
     token = tokenOf("ada", { role: "admin" })
@@ -428,7 +430,7 @@ for (const kind of ["checkpoint", "request"]) {
 
 story("denied queries are retried seldom, although each token has other claims", async (world) => {
   let nonce = 0
-  const fetch = async () => new Response("", { status: 403 })
+  const fetch = async () => new Response("", { status: 403, headers: MARK })
   world.start({ fetch, token: () => tokenOf("ada", { nonce: nonce++ }) })
   for (const name of ["mine", "others"]) {
     world.open(name)
@@ -758,7 +760,7 @@ story("a query whose proxy has refused a ticket comes back when it gives one", a
 
 story("a query that fails on its rows, which may be costly to read, is asked for only once", async (world) => {
   world.open("mine")
-  assert.equal(await refuseFor(world, 200, { status: 400 }), 1)
+  assert.equal(await refuseFor(world, 200, { status: 400, headers: MARK }), 1)
 })
 
 story("a query whose proxy refuses its user is not given to the next one who has the cookie", async (world) => {

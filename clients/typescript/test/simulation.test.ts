@@ -19,6 +19,12 @@ test("every state that is published or saved is the model's at its position", as
   assert(judged > 100 * COUNT)
 })
 
+test("so it is on a phone", async () => {
+  for (const seed of seeds.filter((_, index) => index % 4 < 2)) {
+    await simulate(seed, undefined, true).catch((cause) => Promise.reject(new Error(`seed ${seed} failed`, { cause })))
+  }
+})
+
 const MUTANTS: Record<string, Patch[]> = {
   "rule 1: a page moves the cursor": [
     [

@@ -25,7 +25,7 @@ export interface ClientParts {
   readonly host: Host
   readonly token: Token
   readonly ownership: Ownership
-  readonly network: Pick<Network, "isFresh" | "isConfirmed" | "refreshTickets">
+  readonly network: Pick<Network, "isFresh" | "isConfirmed" | "refreshTickets" | "reachability">
   /** A function changes what queries show. It runs as soon as no listener is running, and then the listeners are told. */
   dispatch(step: Event | (() => void)): void
   report(error: unknown): void

@@ -178,6 +178,8 @@ export class Follower {
 
   /** The fault may be the leader's own, such as a token that has expired, or timers that hardly run. */
   #isLeaderStuck(report: Report): boolean {
+    if (this.session.client.network.reachability.isPaused) return false
+    if (report.isPaused) return true
     const hasRows = this.session.client.core.state.results.size > 0
     const statuses = Array.from(report.missing.values(), (it) => it?.status)
     const isUnwell = statuses.includes(401) || statuses.includes(503) || (hasRows && !report.isLive)

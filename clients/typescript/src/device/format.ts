@@ -20,6 +20,11 @@ const MAX_LATER_SEGMENTS = 128
 /** A row that has left is only its key. */
 type Item = [key: RowKey, sortKey?: string, ...values: (string | null)[]]
 
+export interface Saved {
+  changes: Changes
+  resume: ResumeToken
+}
+
 interface Head {
   format: number
   owner: string
@@ -74,13 +79,10 @@ export class Ledger {
   }
 
   /** Returns the queries that are whole. */
-  read(records: ReadonlyMap<string, unknown>): { changes: Changes; resume: ResumeToken } | undefined {
-    const text = records.get(HEAD)
-    if (typeof text !== "string") return
-    const json = text.slice(text.indexOf(" ") + 1)
-    if (text !== sealed(json)) return
-    const { format, owner, resume, queries }: Head = JSON.parse(json)
-    if (format !== FORMAT || owner !== this.#owner || resume.version !== 1) return
+  read(records: ReadonlyMap<string, unknown>): Saved | undefined {
+    const head = this.#headIn(records)
+    if (!head) return
+    const { resume, queries } = head
     const changes = new Map<QueryKey, Advance>()
     let used = 1
     for (const listing of queries) {
@@ -93,9 +95,26 @@ export class Ledger {
     }
     const whole = keysOfWholeQueries(changes)
     // Only replacing everything removes the records that nothing lists.
-    if (used === records.size && whole.size === changes.size) this.head = text
+    if (used === records.size && whole.size === changes.size) this.head = records.get(HEAD) as string
     else this.#layouts.clear()
     return { changes: new Map([...changes].filter(([key]) => whole.has(key))), resume }
+  }
+
+  /** Names the records of the queries that are open or small. It returns nothing if there are no others. */
+  urgentIn(records: ReadonlyMap<string, unknown>, isOpen: (key: QueryKey) => boolean): string[] | undefined {
+    const queries = this.#headIn(records)?.queries ?? []
+    const urgent = queries.filter(({ key, base }) => base <= 1 || isOpen(key.split("#")[0]!))
+    if (urgent.length === queries.length) return
+    return urgent.flatMap(({ id, count }) => Array.from({ length: count }, (_, number) => `${id}.${number}`))
+  }
+
+  #headIn(records: ReadonlyMap<string, unknown>): Head | undefined {
+    const text = records.get(HEAD)
+    if (typeof text !== "string") return
+    const json = text.slice(text.indexOf(" ") + 1)
+    if (text !== sealed(json)) return
+    const head: Head = JSON.parse(json)
+    return head.format === FORMAT && head.owner === this.#owner && head.resume.version === 1 ? head : undefined
   }
 
   note(changes: Changes) {

@@ -35,8 +35,12 @@ export function indexedDbRecords(name: string): Records {
     // A server's clients are not one person's tabs.
     channel: "indexedDB" in globalThis ? name : undefined,
 
-    read: (owner) =>
+    read: (owner, names) =>
       transact("readonly", async (table) => {
+        if (names) {
+          const texts = await Promise.all(names.map((name) => resultOf(table.get([owner, name]))))
+          return new Map(names.flatMap((name, index) => (texts[index] === undefined ? [] : [[name, texts[index]]])))
+        }
         const range = rangeOf(owner)
         const [keys, texts] = await Promise.all([resultOf(table.getAllKeys(range)), resultOf(table.getAll(range))])
         return new Map((keys as Key[]).map(([, name], index) => [name, texts[index]]))

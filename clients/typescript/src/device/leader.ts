@@ -114,6 +114,7 @@ export class Leader {
       expiry: claimsOf(this.session.client.token.text)?.exp,
       isLive: core.status(results.keys().next().value!) === "live",
       isHidden: isHidden(),
+      isPaused: this.session.client.network.reachability.isPaused,
       version: tab.request.version,
       missing,
       saved: tab.saved,

@@ -66,6 +66,7 @@ export interface Report {
   isCheckpoint: boolean
   /** A browser slows the timers of a hidden tab, to as little as one a minute. */
   isHidden: boolean
+  isPaused?: boolean
   /** That of the request which `missing` is about. */
   version: number
   /** The follower's queries that have no result. */

@@ -6,8 +6,8 @@ export const WRITES = "writes "
 
 /** All that saving needs of a device: texts, each under an owner and a name. Every call is one transaction. */
 export interface Records {
-  /** Returns an owner's records, by name. */
-  read(owner: string): Promise<Map<string, string>>
+  /** Returns an owner's records, by name. With `names` it should return only those, which makes a large store start sooner. */
+  read(owner: string, names?: readonly string[]): Promise<Map<string, string>>
   /**
    * Puts records, and removes those that are `null`. With `head`, it does nothing and returns false unless the owner's
    * record called "head" has that text. Without, it first removes all of the owner's records.
@@ -46,7 +46,7 @@ export function withTimeLimits(records: Records): Records {
   }
   return {
     channel: records.channel,
-    read: (owner) => within(READ_TIME, () => records.read(owner)),
+    read: (...given) => within(READ_TIME, () => records.read(...given)),
     write: (...given) => within(WRITE_TIME, () => records.write(...given)),
     owners: () => within(READ_TIME, () => records.owners()),
   }

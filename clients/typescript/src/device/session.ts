@@ -1,9 +1,10 @@
 // One user's time on one client. The client either leads, and then has the connection and writes the store, or follows
 // another tab. Without tabs it always leads.
 
+import type { QueryKey } from "../delta.js"
 import type { Author } from "../writes/author.js"
 import type { ClientParts, Publication } from "./attachment.js"
-import { Ledger } from "./format.js"
+import { Ledger, type Saved } from "./format.js"
 import type { Announcement } from "./messages.js"
 import { erase, type Records } from "./records.js"
 import type { Tabs } from "./tabs.js"
@@ -125,11 +126,14 @@ export class Session {
     const writer = new Writer(this.device.records, this.owner, this.device.maxSize, core.state, report)
     const turn = ++this.#turn
     const hasRows = core.state.results.size > 0
-    const saved = await (hasRows || core.isLeading || this.#isErased ? undefined : writer.load())
-    if (turn !== this.#turn || !this.admits(saved?.resume.user)) return
-    if (saved) dispatch({ type: "copy", ...saved })
-    // A listener may have ended the session.
-    if (turn !== this.#turn) return
+    const show = (saved?: Saved) => {
+      if (turn !== this.#turn || !this.admits(saved?.resume.user)) return false
+      if (saved) dispatch({ type: "copy", ...saved })
+      // A listener may have ended the session.
+      return turn === this.#turn
+    }
+    const isOpen = (key: QueryKey) => core.queries.has(key)
+    if (!show(await (hasRows || core.isLeading || this.#isErased ? undefined : writer.load(isOpen, show)))) return
     if (!this.#isErased) this.#writer = writer
     if (hasRows) this.#writer?.note(new Map())
     if (!core.isLeading) dispatch({ type: "restore", saved: undefined })

@@ -3,6 +3,9 @@ import { HEAD, type Records } from "./records.js"
 /** Runs one statement, whose parameters are written as `?`, and returns its rows as objects if it has any. */
 export type RunSql = (sql: string, parameters: string[]) => unknown
 
+/** Older versions of SQLite take 999 parameters. */
+const MOST_NAMES = 900
+
 type Transact = <Result>(work: (run: RunSql) => Promise<Result>) => Promise<Result>
 
 /** Keeps records in a table of SQLite or of Postgres, which it creates. */
@@ -14,9 +17,14 @@ export function sqlRecords(table: string, transact: Transact): Records {
     })
   const one = `FROM ${table} WHERE owner = ? AND name = ?`
   return {
-    read: (owner) =>
+    read: (owner, names) =>
       inTable(async (run) => {
-        const rows = await select(run, `SELECT name, text FROM ${table} WHERE owner = ?`, owner)
+        const all = `SELECT name, text FROM ${table} WHERE owner = ?`
+        const rows = names ? [] : await select(run, all, owner)
+        for (let at = 0; names && at < names.length; at += MOST_NAMES) {
+          const some = names.slice(at, at + MOST_NAMES)
+          rows.push(...(await select(run, `${all} AND name IN (${some.map(() => "?")})`, owner, ...some)))
+        }
         return new Map(rows.map(({ name, text }) => [name, text]))
       }),
 

@@ -1,10 +1,11 @@
 // Keeps one owner's records close behind the client's state. It queues no changes, and only notes which rows differ, so
 // a store that is slow or failing costs no memory, and one that was lost is filled again from the state.
 
-import type { Changes, State } from "../state.js"
+import type { QueryKey } from "../delta.js"
+import { type Changes, isSame, type State } from "../state.js"
 import { sleep, type Timer } from "../timing.js"
-import { Ledger } from "./format.js"
-import type { Records } from "./records.js"
+import { Ledger, type Saved } from "./format.js"
+import { HEAD, type Records, Timeout } from "./records.js"
 
 /** In milliseconds. The pause between writes doubles with each failure, since the next write is then a whole one. */
 const [PAUSE, MAX_PAUSE] = [100, 60_000]
@@ -28,10 +29,29 @@ export class Writer {
     this.#ledger = new Ledger(owner, maxSize)
   }
 
-  /** Returns what was saved, if it can be read. It must come before any `note`. */
-  async load() {
+  /**
+   * Returns what was saved, if it can be read. It must come before any `note`. If large queries are not open yet, `show`
+   * is given the others first, and the result then has only the rest.
+   */
+  async load(isOpen: (key: QueryKey) => boolean, show: (saved: Saved) => void): Promise<Saved | undefined> {
+    const read = (names?: string[]) => this.records.read(this.owner, names)
     try {
-      return this.#ledger.read(await this.records.read(this.owner))
+      // A failure here costs only the head start.
+      const readSome = (names: string[]) =>
+        read([HEAD, ...names]).catch((error) => (error instanceof Timeout ? Promise.reject(error) : undefined))
+      const head = await readSome([])
+      if (head && head.size !== 1) return this.#ledger.read(head)
+      const names = head && this.#ledger.urgentIn(head, isOpen)
+      const first = names && new Ledger(this.owner, 0).read((await readSome(names)) ?? new Map())
+      if (!first) return this.#ledger.read(await read())
+      show(first)
+      await sleep(PAUSE, this.#stopped.signal)
+      const all = this.#ledger.read(await read())
+      const isWhole = all && [...first.changes.keys()].every((key) => all.changes.has(key))
+      if (isWhole && isSame(all.resume, first.resume))
+        return { ...all, changes: new Map([...all.changes].filter(([key]) => !first.changes.has(key))) }
+      // Another tab has written meanwhile.
+      this.#forget()
     } catch (error) {
       this.#forget()
       this.#reportOnce(error)

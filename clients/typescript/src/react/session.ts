@@ -15,6 +15,9 @@ export const LOADING: Snapshot<never> = Object.freeze({
 /** A search box makes a query for each key that is pressed, and a user may have only 100 by default. */
 const MOST_KEPT = 20
 
+/** In milliseconds. How long a query is held for a component that is suspended, that may now render, or that has failed. */
+const [WAITING_TIME, RENDER_TIME, ERROR_TIME] = [30_000, 5000, 1000]
+
 export type Opener = (client: Client) => Query
 
 export class Session {
@@ -22,6 +25,7 @@ export class Session {
   readonly #open = new Map<string, { readonly query: Query; users: number }>()
   /** The queries that no component uses, oldest first. */
   readonly #kept = new Map<string, Timer>()
+  readonly #awaited = new Map<string, Promise<void>>()
   readonly #page?: ServerPage
   #stopWatching?: () => void
 
@@ -65,6 +69,39 @@ export class Session {
       // StrictMode subscribes again at once, and so does a component that replaces this one. Neither should refetch.
       queueMicrotask(() => --entry.users === 0 && this.#release(key, entry.query))
     }
+  }
+
+  /**
+   * For Suspense, which never subscribes a component that is waiting. This holds its query open until React has had time to
+   * render it again, and a component that is still wanted then asks anew.
+   */
+  awaited(key: string, open: Opener): Promise<void> {
+    const promise =
+      this.#awaited.get(key) ??
+      // Opening a query calls listeners, which must not happen during a render.
+      Promise.resolve().then(
+        () =>
+          new Promise<void>((resolve) => {
+            let timer: Timer | undefined
+            const end = (time: number) => {
+              if (this.#awaited.get(key) !== promise) return
+              this.#awaited.delete(key)
+              clearTimeout(timer)
+              setTimeout(leave, time)
+              resolve()
+            }
+            const check = () => {
+              const { status } = this.snapshot(key, open)
+              if (this.client.status === "closed") end(0)
+              else if (status !== "loading") end(status === "error" ? ERROR_TIME : RENDER_TIME)
+            }
+            const leave = this.subscribe(key, open, check)
+            timer = setTimeout(() => end(RENDER_TIME), WAITING_TIME)
+            check()
+          }),
+      )
+    this.#awaited.set(key, promise)
+    return promise
   }
 
   #release(key: string, { status }: Query) {

@@ -1,6 +1,7 @@
 // The queries that answer all the requests with one filter and order. Those differ only by their limits, or by their keys.
 
 import type { Narrowing, Query, QueryError } from "../api.js"
+import { encode } from "../keys.js"
 import type { Need } from "./sql.js"
 
 /** A part with neither a limit nor keys has every row that passes the filter. */
@@ -132,7 +133,7 @@ function listsOf(keys: Iterable<string>): string[][] {
   const lists: string[][] = []
   let room = 0
   for (const key of [...keys].sort()) {
-    const { length } = `${new URLSearchParams({ "": `"${key}",` })}`
+    const { length } = `=${encode(`"${key}",`)}`
     if (length > room) {
       lists.push([])
       room = MAX_KEY_TEXT

@@ -1,7 +1,7 @@
 // What a query's key, and its named shape's rule, say about the rows that belong in its result.
 
 import type { QueryKey, Relation } from "../delta.js"
-import { isProxied, keyOf, limitOf, urlOf, withParameters } from "../keys.js"
+import { isProxied, keyOf, limitOf, parametersOf, urlOf, withParameters } from "../keys.js"
 import type { Result, State } from "../state.js"
 import { Membership } from "./rule.js"
 import { type Filter, filterOf, type Order, orderOf } from "./sql.js"
@@ -45,16 +45,15 @@ export function definitionOf(key: QueryKey, { results }: State): Definition {
   const { saved } = results.get(key)!
   if (known.has(saved)) return known.get(saved)!
   const [query = "", number = 0] = key.split("#")
-  const [path = "", search] = urlOf(query).split("?")
-  const all = new URLSearchParams(search)
-  const given = (name: string) => (isProxied(key) ? undefined : (all.get(name) ?? undefined))
+  const [[path = ""], all] = [urlOf(query).split("?"), parametersOf(query)]
+  const given = (name: string) => (isProxied(key) ? undefined : all.find(([it]) => it === name)?.[1])
   const relations = [undefined, ...(results.get(query)!.saved.relations ?? [])]
   const choiceOf = (relation?: Relation): Choice =>
     relation
       ? choiceOf(relations[relation.parent]).include![relation.name]!
       : {
           where: given("where"),
-          params: [...all].flatMap(([name, value]) => (name.startsWith("params[") ? value : [])),
+          params: all.flatMap(([name, value]) => (name.startsWith("params[") ? value : [])),
           order_by: given("order_by") ?? given("group_by"),
           limit: limitOf(query),
           include: JSON.parse(given("include") ?? "{}"),
@@ -71,7 +70,7 @@ export function definitionOf(key: QueryKey, { results }: State): Definition {
   const grouping = saved.columns.some(({ aggregate }) => aggregate)
     ? { groupBy: given("group_by"), select: given("select") }
     : undefined
-  const own = relation ? [] : [...all].filter(([name]) => isProxied(key) || !NARROWING.test(name))
+  const own = relation ? [] : all.filter(([name]) => isProxied(key) || !NARROWING.test(name))
   const scope = scopeOf(name, own)
   const whole = { table: given("table"), columns: given("columns"), ...Object.fromEntries(own) }
   const source = relation ? keyOf(name) : withParameters(path, whole)

@@ -144,7 +144,7 @@ export class PendingWrites implements Writes, Overlay {
           if (!error) this.#basis = []
         }),
     }
-    this.#sender = new Sender(this.#outbox, host, this.#closed.signal)
+    this.#sender = new Sender(this.#outbox, host, parts.network.reachability, this.#closed.signal)
   }
 
   get pending() {

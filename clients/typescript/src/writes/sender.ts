@@ -4,7 +4,8 @@
 
 import { QueryError } from "../api.js"
 import { lenientJson } from "../pages.js"
-import { describe, isTransient } from "../protocol.js"
+import { describe, isTransient, MAX_DENIALS } from "../protocol.js"
+import type { Reachability } from "../reachability.js"
 import { backOff, sleep } from "../timing.js"
 import type { SentWrite } from "./api.js"
 import { unpackToSend } from "./args.js"
@@ -21,8 +22,6 @@ const COURTESY_TIME = 2000
 const TICK = 500
 /** They say nothing about the write itself: the token has expired, the API is being deployed, or an earlier write is missing. */
 const PASSING = [401, 404, 405, 409]
-/** Any other 4xx may be a gateway's too. Unless it has a `refusal`, it counts only after so many in a row, which take 9 s. */
-const MAX_DENIALS = 12
 const LOST = "this write was lost, and a later one has been sent"
 const UNREAD = "this is no write: it records that a device has sent writes while its store could not be read"
 
@@ -57,6 +56,7 @@ export class Sender {
   constructor(
     private readonly outbox: Outbox,
     private readonly host: SenderHost,
+    private readonly reachability: Reachability,
     private readonly closed: AbortSignal,
   ) {
     closed.addEventListener("abort", () => this.#waking.abort())
@@ -75,6 +75,7 @@ export class Sender {
   async #run() {
     this.#isRunning = true
     for (let failures = 0; !this.closed.aborted && this.host.queue().length > 0;) {
+      if (this.reachability.isPaused) await this.reachability.wait(0, this.closed)
       const entry = this.#next()
       if (!entry) {
         this.#waking = new AbortController()
@@ -86,7 +87,7 @@ export class Sender {
       const error = (this.outbox.isGivenUp ? undefined : this.outbox.error) ?? (await attempt())
       this.host.attempted(error)
       failures = error ? failures + 1 : 0
-      if (error) await sleep(backOff(failures), this.closed)
+      if (error) await this.reachability.wait(backOff(failures), this.closed)
     }
     this.#isRunning = false
   }
@@ -107,18 +108,27 @@ export class Sender {
     if (this.closed.aborted) return
     const request = new AbortController()
     this.closed.addEventListener("abort", () => request.abort(), { signal: request.signal })
+    // A request that is under way when the client is paused may end.
+    const restart = () => {
+      if (this.reachability.isPaused) watch = this.reachability.watch(restart, Infinity)
+      else request.abort()
+    }
+    let watch = this.reachability.watch(restart)
     const tooSlow = sleep(this.#patience, request.signal).then(() => {
       if (request.signal.aborted) return
       this.#patience *= 2
       throw new Error("the API has not answered")
     })
-    await Promise.race([this.#deliver(entry, request.signal), tooSlow]).finally(() => request.abort())
+    await Promise.race([this.#deliver(entry, request.signal), tooSlow]).finally(() => {
+      watch.end()
+      request.abort()
+    })
     this.#patience = REQUEST_TIME
   }
 
   async #deliver(entry: Entry, signal: AbortSignal) {
     await this.host.renew(entry)
-    if (entry !== this.#next() || signal.aborted) return
+    if (entry !== this.#next() || signal.aborted || this.reachability.isPaused) return
     const { token, user, refusal, madeAt, isInquiry } = this.host.terms(entry)
     const { writer, number, name } = entry
     const after = number - 1

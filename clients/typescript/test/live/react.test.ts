@@ -2,14 +2,22 @@
 
 import assert from "node:assert/strict"
 import { before, type TestContext, test } from "node:test"
-import { createElement, lazy, memo, Suspense, useEffect, useState } from "react"
+import { Component, createElement, lazy, memo, type ReactNode, Suspense, useEffect, useState } from "react"
 import { renderToString } from "react-dom/server"
 import type { LiveClient } from "../../src/client.js"
 import { deviceStore } from "../../src/device.js"
 import { type Client, type ClientOptions, dehydrate, type Row } from "../../src/index.js"
 import { keyOf } from "../../src/keys.js"
 import type { List, Mutation } from "../../src/react.js"
-import { ClientProvider, useInfiniteQuery, useMutation, useQuery, useStatus, useWrites } from "../../src/react.js"
+import {
+  ClientProvider,
+  useInfiniteQuery,
+  useMutation,
+  useQuery,
+  useStatus,
+  useSuspenseQuery,
+  useWrites,
+} from "../../src/react.js"
 import { applyWrite, type Connection, type SentWrite } from "../../src/server.js"
 import { createWrites, type Tables } from "../../src/writes.js"
 import { MemoryRecords } from "../model/records.js"
@@ -97,6 +105,35 @@ test("a list that is opened afresh is not loading more, and one that a guess has
   writes.run("remove")
   await until("it has lost one", () => ids(list.rows) === "1")
   assert.equal(list.hasMore, true)
+})
+
+test("a component is suspended until its query has rows, and throws a refusal", async (t) => {
+  const { link, client, page, shows } = open(t, 0)
+  const statuses = new Set<string>()
+  function Cards({ where }: { where: string }) {
+    const { rows, status } = useSuspenseQuery("cards", { where, orderBy: "id", limit: 9 })
+    return statuses.add(status) && ids(rows)
+  }
+  class Boundary extends Component<{ children?: ReactNode }, { error?: Error }> {
+    override state: { error?: Error } = {}
+    static getDerivedStateFromError = (error: Error) => ({ error })
+    override render = () => this.state.error?.message.slice(0, 3) ?? this.props.children
+  }
+  const app = (where: string) =>
+    createElement(Boundary, { key: where }, createElement(Suspense, { fallback: "…" }, createElement(Cards, { where })))
+  const release = link.hold()
+  page.render(app("id < 2"))
+  await shows("…")
+  release()
+  await shows("01")
+  assert.deepEqual(statuses, new Set(["live"]))
+
+  t.mock.method(console, "error", () => {})
+  page.render(app("nothing = 1"))
+  await shows("400")
+  assert.match(renderToString(createElement(ClientProvider, { client }, app("id < 3"))), /…/)
+  page.render("elsewhere")
+  await until("the queries are closed", () => client.status === "idle")
 })
 
 test("only the last twenty closed queries are kept", async (t) => {

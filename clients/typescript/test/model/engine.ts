@@ -36,6 +36,13 @@ export class Engine {
   opens = false
   /** The claims that its shapes use. With none it answers 404, as an engine with no named shapes does. */
   claims?: string[] = ["/sub", "/team", "/company", "/org_id"]
+  /** Whether a proxy passes on a response only when it has ended. A poll's is always held so. */
+  isBuffered = false
+  /** Whether new requests and connections go nowhere, and are never closed. */
+  isSilent = false
+  /** How many probes of the network there have been, and how many requests and connections of any kind. */
+  probes = 0
+  attempts = 0
   readonly WebSocket: new (
     url: string,
   ) => unknown
@@ -55,10 +62,13 @@ export class Engine {
       )
 
       constructor() {
-        queueMicrotask(() => {
-          this.readyState = this.OPEN
-          this.onopen?.()
-        })
+        engine.attempts++
+        if (engine.isSilent) engine.links.delete(this.#link)
+        else
+          queueMicrotask(() => {
+            this.readyState = this.OPEN
+            this.onopen?.()
+          })
       }
 
       send(text: string) {
@@ -72,9 +82,13 @@ export class Engine {
   }
 
   readonly fetch = async (address: string, init: RequestInit): Promise<Response> => {
-    this.log.push(address)
-    if (init.method === "POST") return this.#post(init)
     const url = new URL(address)
+    this.attempts++
+    if (url.pathname === "/v1/health") this.probes++
+    if (this.isSilent) return new Promise((_, reject) => init.signal?.addEventListener("abort", reject))
+    if (url.pathname === "/v1/health") return new Response()
+    this.log.push(address)
+    if (init.method === "POST") return this.#post(init, url.searchParams.get("poll"))
     if (url.pathname === "/v1/shapes")
       return Response.json({ claims: this.claims }, { status: this.claims ? 200 : 404 })
     const response = this.#answer(url, new Headers(init.headers).get("authorization")?.slice(7))
@@ -88,15 +102,26 @@ export class Engine {
     })
   }
 
-  #post({ body, signal }: RequestInit): Response {
+  #post({ body, signal }: RequestInit, poll: string | null): Response {
     if (this.refusals.length > 0) return Response.json({ message: "refused" }, { status: this.refusals.shift() })
     const start = (stream: ReadableStreamDefaultController) => {
       const write = (text: string) => stream.enqueue(new TextEncoder().encode(text))
-      const link = new Link(
-        this,
-        (data) => write(`data: ${data}\n\n`),
-        () => stream.error(new Error("cut")),
-      )
+      const held: string[] = []
+      const take = (data: string) => {
+        if (!this.links.has(link) && poll) return
+        held.push(data)
+        const isOver = poll && endsPoll(poll, held, link)
+        if (isOver) held.push(JSON.stringify({ type: "closed", code: 1000, reason: "the poll has ended" }))
+        if (isOver || !(poll || this.isBuffered))
+          write(
+            held
+              .splice(0)
+              .map((it) => `data: ${it}\n\n`)
+              .join(""),
+          )
+        if (isOver) this.links.delete(link)
+      }
+      const link = new Link(this, take, () => stream.error(new Error("cut")))
       link.trickle = () => write(" \n")
       link.incoming.push(...`${body}`.split("\n").map((line) => JSON.parse(line)))
       signal!.addEventListener("abort", () => this.links.delete(link))
@@ -167,6 +192,20 @@ export class Engine {
     if (origin === PROXY) headers.set("sharedview-ticket", `${TICKET_LIFETIME}.${JSON.stringify(ticket)}`)
     return Response.json(messages, { headers })
   }
+}
+
+/** Whether the last of a poll's frames ends it. */
+function endsPoll(poll: string, texts: string[], link: Link): boolean {
+  const frames = texts.map((text): NodeFrame => JSON.parse(text))
+  const [last, has] = [frames.at(-1)!, (type: string) => frames.some((frame) => frame.type === type)]
+  const hasAll = (some: NodeFrame[]) => {
+    const joined = some.flatMap((frame) => (frame.type === "checkpoint" && frame.joined) || [])
+    return joined.length > 0 && [...link.members.keys()].every((id) => joined.some((it) => it.id === id))
+  }
+  if (last.type === "heartbeat") return hasAll(frames)
+  if (last.type !== "checkpoint") return last.type === "ended" && link.members.size === 0
+  const hasNews = has("changes") || (poll === "now" && !last.behind)
+  return has("ended") || hasAll(frames.slice(0, -1)) || (hasAll(frames) && hasNews)
 }
 
 export class Link {

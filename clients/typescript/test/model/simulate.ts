@@ -7,9 +7,9 @@ import { World } from "./world.js"
 
 const STEPS = 400
 
-/** Returns how many results it has judged. */
-export async function simulate(seed: number, create?: typeof createClient): Promise<number> {
-  const transport = seed % 2 ? "sse" : "websocket"
+/** Returns how many results it has judged. A phone also polls, is paused, and meets dead zones and buffering proxies. */
+export async function simulate(seed: number, create?: typeof createClient, isPhone = false): Promise<number> {
+  const transport = isPhone ? (seed % 2 ? "poll" : undefined) : seed % 2 ? "sse" : "websocket"
   const world = new World(seed, { transport, patience: [0, 300, Infinity][seed % 3], keep: seed % 5 ? 0 : 500 }, create)
   const { random, engine, clock } = world
   const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
@@ -73,6 +73,25 @@ export async function simulate(seed: number, create?: typeof createClient): Prom
     }
   }
 
+  async function pause() {
+    world.client.pause()
+    await clock.pass(0)
+    const { attempts } = engine
+    for (let steps = random(12); steps > 0; steps--) {
+      await any([toggle, changeUser, () => world.write(), () => clock.pass(random(20_000))])!()
+      world.judge()
+    }
+    assert.deepEqual([engine.attempts, engine.links.size], [attempts, 0], "a paused client has used the network")
+    world.client.resume()
+  }
+
+  const onPhone: [number, () => unknown][] = [
+    [3, pause],
+    [2, () => world.client.reconnect()],
+    [2, () => (engine.isBuffered = random(3) > 0)],
+    [3, () => (engine.isSilent = random(4) === 0)],
+    [8, () => world.run(100 + random(400))],
+  ]
   const actions: [number, () => unknown][] = [
     [24, () => world.write()],
     [60, answer],
@@ -94,6 +113,7 @@ export async function simulate(seed: number, create?: typeof createClient): Prom
     [2, () => world.truncate(random(2) ? "a" : "b")],
     [1, reopen],
     [1, changeUser],
+    ...(isPhone ? onPhone : []),
   ]
   const choices = actions.flatMap(([weight, action]) => Array<() => unknown>(weight).fill(action))
 
@@ -108,7 +128,7 @@ export async function simulate(seed: number, create?: typeof createClient): Prom
       await clock.pass(0)
       world.judge()
     }
-    isWild = false
+    isWild = engine.isSilent = false
     await world.agrees(20_000)
     await world.client.saved()
     assert.equal(world.store.saved?.seq, world.client.state().seq)
