@@ -125,7 +125,7 @@ const MUTANTS: Record<string, [RegExp, Patch]> = {
     /was lost/,
     ["outbox.ts", "ids.has(idOf(entry)) || isAmong", "erased || isAmong"],
   ],
-  "a gateway's 403 refuses a write": [/was lost/, ["sender.ts", "MAX_DENIALS = 12", "MAX_DENIALS = 1"]],
+  "a gateway's 403 refuses a write": [/was lost/, ["protocol.ts", "MAX_DENIALS = 12", "MAX_DENIALS = 1"]],
   "nobody's write is saved": [/was lost/, ["pending.ts", "() => present.isNobody", "() => false"]],
   "a repeat has a new number": [
     /twice/,
