@@ -111,6 +111,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [CPU for a write and a node](cpu.md): a batch is routed an index at a time, and wakes one thread unless it has deliveries.
 - [Storms on the wire](storms.md): a large transaction is gzipped once for all its clients, with no compressor for each connection.
 - [Channels](channels.md): many shapes are merged from their ordinary feeds, for about the CPU of one. What a heartbeat costs.
+- [Phones and bad networks](phones.md): a poll is a POST that ends early, probes tell a dead link from a slow one, and closed queries are kept with their offsets.
 - [A client of our own](own-client.md): it owns its state and follows five rules, where the old package guessed at another library's.
 - [Saved state and tabs](saved-state.md): checksummed segments for each query, nothing read until the user is known, and tabs that can each lead from memory.
 - [The real clients](clients.md): what four libraries needed, how a first sync confirms a write, and Electric's own test suites.

@@ -4,6 +4,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 
 # The bugs of `4bf6f264`
 
+- [The client failed on bad networks](client-fails-on-bad-networks.md), and a certificate with only a common name was refused: six scripts in `field/`
 - [A full disk stopped every write](full-disk-stops-every-write.md): `reread/full-disk-stops-every-write`
 - [A renewed token held saved writes for good](renewed-token-holds-saved-writes-for-good.md): `reread/renewed-token-holds-saved-writes-for-good`
 - [A write without a grant blocked all later writes](write-without-a-grant-blocks-all-later-writes.md): `reread/write-without-a-grant-blocks-all-later-writes`
