@@ -138,14 +138,23 @@ DECLARE
   -- How many of the older versions Postgres may have removed.
   loose int;
 BEGIN
+  -- A GRANT is not announced if its own transaction's migration has written the column's row already, so that column is not
+  -- remembered until the monitor looks. Nothing is known of its versions if the row is written again before then.
+  IF EXISTS (SELECT FROM @name@.followed JOIN pg_attribute a ON attrelid = member WHERE member = parent AND CASE
+      WHEN premises IS NULL OR attacl IS NULL OR attnum <= 0 OR attisdropped OR column_versions ? attnum::text THEN false
+      WHEN EXISTS (SELECT FROM unnest(premises) premise WHERE premise LIKE format('(version,%s,%%) %s', attnum, a.xmin)) THEN false
+      ELSE @name@.transaction_status(a.xmin) = 'committed' END) THEN
+    RETURN true;
+  END IF;
   FOR known IN SELECT rewritten.*, proofs.* FROM @name@.rewritten_columns(parent) rewritten JOIN @name@.followed ON member = parent,
         jsonb_to_record(column_versions -> number::text) proofs(since xid8, loose int, held int, first tid[], timeline text)
       WHERE @name@.transaction_status(writer) = 'committed' LOOP
     IF known.timeline <> @name@.current_timeline() OR @name@.checked_writer(parent, known.number, known.made::text)::xid <> known.writer THEN
       RETURN true;
     END IF;
-    loose := CASE WHEN @name@.is_kept_since(known.since) THEN known.loose ELSE cardinality(known.others) + known.moves END;
     moves := @name@.count_column_moves(parent, known.number);
+    -- This comes after that count, since the slot can pass `since` at any moment.
+    loose := CASE WHEN @name@.is_kept_since(known.since) THEN known.loose ELSE cardinality(known.others) + known.moves END;
     IF known.file = pg_relation_filenode('pg_attribute') THEN
       earlier := ARRAY(SELECT place FROM @name@.attribute_versions(ARRAY[known.visible, known.place] || known.others)
         WHERE latest = known.visible AND place <> latest);

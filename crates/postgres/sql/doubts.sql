@@ -20,6 +20,8 @@ RETURNS json LANGUAGE plpgsql AS $$
 DECLARE
   seen pg_snapshot := reading ->> 'snapshot';
 BEGIN
+  -- A check would have found nothing, so this counts as one for `is_check_late`.
+  IF reading ->> 'digest' = checked THEN PERFORM set_config('@name@.checked_at', now()::text, false); END IF;
   IF through > 0 AND reading ->> 'digest' = checked AND NOT EXISTS (SELECT FROM unnest(commits) id
       WHERE NOT pg_visible_in_snapshot(@name@.full_xid(id, pg_snapshot_xmax(seen)), seen)) THEN
     PERFORM @name@.note_cleared(slot, walsender, through);
@@ -109,7 +111,7 @@ BEGIN
       WHERE root = ANY (roots) AND files[1] <> relfilenode AND (member <> root OR @name@.can_stop_logging()) FOR UPDATE OF followed SKIP LOCKED);
   -- The same versions must not put a table in doubt again once it is back. A needless write would, since it counts as a change.
   UPDATE @name@.followed SET column_versions = @name@.current_column_versions(member) WHERE member IN (
-    SELECT member FROM @name@.followed WHERE member = ANY (found_now) AND CASE WHEN column_versions IS NOT NULL
+    SELECT member FROM @name@.followed WHERE member = ANY (found_now) AND CASE WHEN column_versions IS NOT NULL OR premises IS NOT NULL
       THEN column_versions IS DISTINCT FROM @name@.current_column_versions(member) END FOR UPDATE SKIP LOCKED);
   -- This comes after the comparison, since a command can commit and take a baseline away at any moment.
   PERFORM @name@.doubt_released();

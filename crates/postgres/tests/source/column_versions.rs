@@ -9,6 +9,7 @@ use crate::switched_off::{WITNESS, World};
 
 on_each_version!(
     a_vacuum_or_a_new_owner_does_not_hide_an_undoing,
+    nor_if_the_monitor_has_not_seen_the_columns_privileges,
     a_vacuum_of_the_catalog_does_not_hide_it,
     versions_that_have_just_been_removed_do_not_hide_it,
     nor_do_they_once_the_row_has_another_index_entry,
@@ -81,6 +82,20 @@ async fn a_vacuum_or_a_new_owner_does_not_hide_an_undoing(options: PostgresOptio
     ] {
         assert_is_found(&world, follow_after(&world, migration).await?, &[], after).await?;
     }
+    Ok(())
+}
+
+/// No trigger announces a grant that follows a migration of the column in one transaction.
+async fn nor_if_the_monitor_has_not_seen_the_columns_privileges(options: PostgresOptions) -> Result<()> {
+    let world = start(options).await?;
+    assert_is_found(&world, world.follow().await?, &[GRANTED], &[REASSIGN]).await?;
+    let altered =
+        "ALTER TABLE s.t ALTER b SET STATISTICS 10, OWNER TO other; GRANT SELECT (b) ON s.t TO PUBLIC";
+    let follower = follow_after(&world, "ALTER TABLE s.t ADD b timestamp").await?;
+    assert_is_found(&world, follower, &[altered], &[REASSIGN]).await?;
+
+    let news = unattended(&world, world.follow().await?, &[GRANTED, WITNESS]).await?;
+    assert!(!news.contains(&"left".into()), "the grant alone: {news:?}");
     Ok(())
 }
 

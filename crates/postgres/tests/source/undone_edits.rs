@@ -289,8 +289,6 @@ async fn an_index_that_is_replaced_while_the_stream_is_behind_hides_no_load_with
 
     // That the last check was long ago does not make the next one late.
     postgres.execute("SELECT pg_sleep(3.1)").await?;
-    // A session that polls is late unless its stream has passed the end of the WAL, and an idle one need not have.
-    assert_eq!(follower.news().await?, [""; 0]);
     postgres.execute("REINDEX TABLE CONCURRENTLY kept").await?;
     assert_eq!(follower.news().await?, [""; 0]);
     Ok(())
