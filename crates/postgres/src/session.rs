@@ -108,6 +108,8 @@ pub struct SessionState {
     pub key_scans: Scans,
     pub standbys: Mutex<StandbyCount>,
     patient_joins: Semaphore,
+    /// Has one permit, for the other joins that have met a lock. Many of those would otherwise fill the pool's queue.
+    impatient_retries: Semaphore,
     /// It comes with the process id of its backend.
     stream_connection: tokio::sync::Mutex<Option<(Connection, String)>>,
     ended: CancellationToken,
@@ -138,6 +140,7 @@ impl SessionState {
             key_scans: Scans::default(),
             standbys: Mutex::default(),
             patient_joins: Semaphore::new(PATIENT_JOINS),
+            impatient_retries: Semaphore::new(1),
             stream_connection: tokio::sync::Mutex::default(),
             ended: CancellationToken::new(),
             reason: OnceLock::new(),
@@ -269,6 +272,10 @@ impl SessionState {
             Ok(_) => (LOCK_TIMEOUT, &*patience),
             Err(_) => (IMPATIENT_LOCK_TIMEOUT, IMPATIENT_LOCK_TIMEOUT),
         };
+        let mut retry = match *is_locked && turn.is_err() {
+            true => self.impatient_retries.acquire().await.ok(),
+            false => None,
+        };
         let mut connection = self.pool.lease(Priority::FirstSync).await?;
         let publish = self.target.sql("SELECT @name@.publish($1, $2) FROM @name@.skip_check()");
         let prepare = self
@@ -292,6 +299,7 @@ impl SessionState {
                 connection.set_next_lock_timeout(lock_timeout)?;
                 connection.execute(&prepare, &[&root, &relation, patience]).await?;
                 *is_locked = false;
+                drop(retry.take());
             }
         }
     }

@@ -248,7 +248,7 @@ async fn locked_tables_do_not_delay_the_others() -> Result<()> {
     locker.batch_execute(&format!("BEGIN; {}", each("LOCK t#, unjoined#"))).await?;
     scene.commit("INSERT INTO team_projects VALUES (2, 5)").await?;
     let unjoined: Vec<_> = (0..LOCKED).map(|n| Query::new(&format!("unjoined{n}"), "true")).collect();
-    let joins = try_join_all(unjoined.iter().map(|query| scene.ask("GET", query, &[("offset", "-1")])));
+    let joins = unjoined.iter().map(|query| eventually("a join", PATIENCE, || scene.place(query)));
     let others = async {
         sleep(Duration::from_millis(300)).await;
         let (began, moved) = (Instant::now(), scene.commit("INSERT INTO team_projects VALUES (1, 6)").await?);
@@ -259,8 +259,10 @@ async fn locked_tables_do_not_delay_the_others() -> Result<()> {
         reports(&scene.engine, 200, "is locked by a long transaction").await?;
         Ok::<_, anyhow::Error>(locker.batch_execute("COMMIT").await?)
     };
-    // Waiting in turn for each lock would take over 25 s.
-    timeout(Duration::from_secs(10), async { tokio::try_join!(joins, others) }).await??;
+    // Waiting in turn for each lock would take over 25 s. The forty joins that follow the commit take seconds of Postgres's CPU.
+    let (began, others) = (Instant::now(), async { timeout(Duration::from_secs(10), others).await? });
+    tokio::try_join!(try_join_all(joins), others)?;
+    println!("all the joins took {:?}", began.elapsed());
     bystander.leave();
     scene.excuse(from, Refetches::None);
     scene.judge().await.map(drop)
