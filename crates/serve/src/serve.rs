@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use sv_engine::{Part, TICK, Usage};
-use sv_model::{Catalog, Epoch, Incarnation, Position};
+use sv_model::{Catalog, Epoch, Incarnation, Position, SourceHistory};
 use sv_ports::{Ingest, Log, Store};
 use sv_query::Shape;
 use tokio::task::JoinHandle;
@@ -267,6 +267,24 @@ impl Serve {
             }
             _ => reached,
         }
+    }
+
+    /// How far any worker has come that is in this history.
+    pub fn furthest_in(&self, history: SourceHistory) -> Position {
+        let frontiers = self.fronts().filter(|front| front.registry.read().history() == history);
+        frontiers.map(Front::frontier).max().unwrap_or_default()
+    }
+
+    /// Waits until this worker has all that the node's others had at the call, and so all that the node has sent to anybody.
+    pub async fn overtake_other_workers(&self) -> Result<(), Refusal> {
+        let own = self.front.frontier();
+        if self.fronts().all(|other| other.frontier() <= own) {
+            return Ok(());
+        }
+        self.health()?;
+        let history = self.front.registry.read().history();
+        let pass = self.front.pass(history.epoch, self.furthest_in(history));
+        Box::pin(self.front.hearing.unless_let_go(pass)).await
     }
 
     /// Waits until this node has passed every position that any node had reached at the call. It asks the source where

@@ -92,6 +92,10 @@ impl Shapes {
         if let Some(limit) = continuation.grows_from {
             return Box::pin(self.grow((shape, limit), continuation, grant)).await;
         }
+        // Its `up-to-date` must mean that the client has all that the node has. A later page never ends with one.
+        if continuation.mode == Mode::CatchUp && !matches!(continuation.offset, Offset::Within(..)) {
+            self.serve.overtake_other_workers().await?;
+        }
         let meter = match grant {
             Some(grant) if grant.metered.is_some() || !shape.relations.is_empty() => {
                 Box::pin(self.admission.meter(shape, continuation.offset.clone(), grant)).await?

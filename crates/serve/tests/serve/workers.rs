@@ -73,6 +73,19 @@ async fn a_frozen_worker_holds_up_no_other_and_then_gives_all_that_it_missed() {
 }
 
 #[tokio::test]
+async fn a_late_worker_can_wait_for_all_that_another_has_sent() {
+    let world = kestrel();
+    let ([(first, mut prompt), (second, _late)], thaw) = one_frozen(&world, 1 << 30).await;
+    let sent = commit_beside(&world, &mut prompt, 0..3).await[2];
+    assert_eq!(first.overtake_other_workers().now_or_never(), Some(Ok(())));
+    let mut overtaking = pin!(second.overtake_other_workers());
+    assert_eq!(overtaking.as_mut().now_or_never(), None);
+    drop(thaw);
+    overtaking.await.unwrap();
+    assert!(second.frontier() >= sent);
+}
+
+#[tokio::test]
 async fn a_worker_starts_afresh_if_what_it_missed_is_gone_or_may_be_of_another_history() {
     for is_saved in [false, true] {
         let world = kestrel();
@@ -87,9 +100,15 @@ async fn a_worker_starts_afresh_if_what_it_missed_is_gone_or_may_be_of_another_h
 
         drop(thaw);
         assert!(matches!(read_through(&mut late, missed[199]).await, Err(Refusal::Unavailable(_))));
-        while worker.health().is_err() {
-            world.commit([]);
-            tokio::task::yield_now().await;
+        // Each commit waits for the worker, which would otherwise fall behind again if its thread were slow.
+        loop {
+            let position = world.commit([]);
+            while worker.frontier() < position {
+                tokio::task::yield_now().await;
+            }
+            if worker.health().is_ok() {
+                break;
+            }
         }
         let mut resumed = worker.subscribe(&shape("tasks", "assignee = 9")).await.unwrap().follow(left_at);
         missed.push(world.commit([put(TASKS, 1000, 0, 9)]));
