@@ -85,7 +85,7 @@ Two planted bugs, `lens-*`, show that the simulation sees a lens's mistakes. A t
 
 ## Not done
 
-- A lens takes its scope's count of bytes that the source read. That can include an earlier sync by another user of the scope, which the lens's user is then charged for. It needs a count of its own.
+- A lens's user pays for what the source reads during a metered request, but not for what later refills and moves make it read. Those are groups of the scope. The lens first took the scope's count of them, and so paid for other users' syncs.
 - Every lens of a scope tests each of its changes. Nothing indexes lenses by their keys, so a crowded scope with many different filters costs their product.
 - A scope still works out a very large move, though its lenses cross it with two reads.
 - A scope reads every queryable column, so wide ones are not omitted from the log.

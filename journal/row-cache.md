@@ -101,7 +101,7 @@ Two tests of the hot groups were changed. One counts the changes after which an 
 
 ## What is left
 
-- **No load test has compared this cache alone with `4bf6f264`.** On a busy machine, four runs of `f80947f1` on a tenth of the standard mix (10,000 clients, 20 s) were exact, and peaked at 1.26 to 1.88 GiB. Two earlier runs of `4bf6f264`, of 30 s, peaked at 1.68 and 1.73 GiB. The generator was late throughout, and no run of `4bf6f264` that was made in turn reached a verdict. Nor did any of screens. So it is not known that the standard mix is no slower or larger. [The run that lenses lost](lenses.md#the-first-measurement-was-a-loss) had this cache too, and should be repeated with lenses off.
+- **No load test has compared this cache alone with `4bf6f264`.** On a busy machine, four runs of `f80947f1` on a tenth of the standard mix (10,000 clients, 20 s) were exact, and peaked at 1.26 to 1.88 GiB. Two earlier runs of `4bf6f264`, of 30 s, peaked at 1.68 and 1.73 GiB. The generator was late throughout, and no run of `4bf6f264` that was made in turn reached a verdict. Nor did any of screens. So it is not known that the standard mix is no slower or larger. [The run that lenses lost](lenses.md#a-loss-and-then-a-small-gain) had this cache too, and should be repeated with lenses off.
 - Reads from several threads were tested, but not timed. All readers of one group share its lock and its blocks' reference counts.
 - A collated text of over 256 bytes sends its whole group's reads in that order to the store.
 - A read of changes fills nothing if half of its groups are unknown.

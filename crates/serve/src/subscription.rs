@@ -154,10 +154,10 @@ impl Subscription {
         self.0.user = user;
     }
 
-    /// How much the source has read for this subscription's first syncs and views with no tab, since the last call.
+    /// How much the source has read for this subscription's first syncs and views with no tab, since the last call. A derived
+    /// query does not answer for its scope, which other users may have synced.
     pub fn take_source_bytes(&self) -> u64 {
-        let all = self.0.own_shared().into_iter().chain([&self.0.shared]);
-        all.map(|shared| shared.source_bytes.swap(0, Ordering::Relaxed)).sum()
+        self.0.own_shared().map_or(0, |own| own.source_bytes.swap(0, Ordering::Relaxed))
     }
 
     /// Whether the source or a store has refused one of its reads. A filter that fails on a row is not that.

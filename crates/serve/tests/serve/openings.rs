@@ -13,10 +13,14 @@ use crate::world::{World, shape};
 
 /// Users 1 and 2 each have a team with ten projects, and each project has a task.
 async fn two_users() -> (std::sync::Arc<World>, Serve) {
+    two_users_with(Config::default()).await
+}
+
+async fn two_users_with(config: Config) -> (std::sync::Arc<World>, Serve) {
     let world = kestrel();
     world.commit((10..30).flat_map(|id| [put(TEAM_PROJECTS, id, id / 10, id), put(TASKS, id, id, 0)]));
     world.commit([1, 2].map(|user| put(MEMBERS, user, user, user)));
-    let serve = world.serve(Config { cached_row_bytes: 0, ..Config::default() }).await;
+    let serve = world.serve(Config { cached_row_bytes: 0, ..config }).await;
     for user in [1, 2] {
         serve.subscribe(&shape("tasks", &visible_to(user))).await.unwrap().hydrate().await.unwrap();
     }
@@ -30,7 +34,14 @@ fn newest(user: i64) -> Shape {
 
 #[tokio::test(start_paused = true)]
 async fn a_window_on_one_project_reads_that_group_once_and_has_nothing_to_catch_up_on() {
-    let (world, serve) = two_users().await;
+    assert_eq!(cost_of_one_project(false).await, (1, 1));
+    // The scope's views have cost two, for another client.
+    assert_eq!(cost_of_one_project(true).await, (1, 0));
+}
+
+/// The reads, and the bytes that are left for the next metered request.
+async fn cost_of_one_project(derives_narrowed_queries: bool) -> (usize, u64) {
+    let (world, serve) = two_users_with(Config { derives_narrowed_queries, ..Config::default() }).await;
     let narrowing = Narrowing { filter: Some("project = 12".into()), ..Narrowing::default() };
     let shape = Shape { narrowing: Some(narrowing.into()), ..newest(1) };
     let subscription = serve.subscribe(&shape).await.unwrap();
@@ -41,7 +52,7 @@ async fn a_window_on_one_project_reads_that_group_once_and_has_nothing_to_catch_
     let page = subscription.first_sync(LATEST, None).await.unwrap();
     assert!(page.at >= later && page.rows.len() == 2);
     assert!(subscription.follow(page.at).next().await.unwrap().events.is_empty());
-    assert_eq!((world.0.lock().reads, subscription.take_source_bytes()), (1, 1));
+    (world.0.lock().reads, subscription.take_source_bytes())
 }
 
 #[tokio::test(start_paused = true)]

@@ -97,9 +97,8 @@ async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through
             narrowed("(due, id) < ('2027-01-02 10:00', 1500)").first(20, "due DESC, id DESC"),
         ]);
     }
-    judge_under_writes(queries.clone(), with_shapes(&file), CUT).await?;
-    let engine = with_shapes(&file).engine;
-    judge_under_writes(queries, ClusterOptions { engine, ..small() }, DERIVED).await
+    judge_under_writes(queries.clone(), with_shapes(&file), DERIVED).await?;
+    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }, DERIVED).await
 }
 
 /// A task has its project's teams, of which a user sees their own, and those have members. It also has a few peers.
