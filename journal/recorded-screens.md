@@ -52,7 +52,7 @@ Nothing in either run evaluates a query. The ordinary simulation does that: with
 
 A seed takes about 1.6 s of CPU on a busy machine, and checks about 4,000 members at checkpoints, 170 joins, 120 first syncs and 18 growths.
 
-**It found no wrong answer in `4bf6f264`.** It found one needless refetch. If a window has fewer rows than its limit, and growing it takes a second request, that request gets a 409 with `unknown_handle`, because the offset does not say that rows may be lacking. That takes eight pages, or a spent budget. The harness excuses just that case.
+**It found no wrong answer in `4bf6f264`.** It found one needless refetch. If a window has fewer rows than its limit, and growing it takes a second request, that request gets a 409 with `unknown_handle`, because the offset does not say that rows may be lacking. That takes eight pages, or a spent budget. The offset now says so, and the harness no longer excuses it.
 
 ## Tokens that expire
 

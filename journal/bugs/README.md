@@ -18,7 +18,9 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [Reads of many partitions made the application's writes fail](reads-of-many-partitions-make-the-applications-writes-fail.md): `field/reads-of-many-partitions-make-the-applications-writes-fail`
 - [A wait to write the watermark was taken for a locked table](watermark-is-taken-for-a-locked-table.md)
 - [The row cache had a change twice](row-cache-repeated-a-change.md), before it was released
-- [Two tests of the catalog's check failed under load](two-tests-of-the-catalog-under-load.md), and one may show a wrong answer
+- [A grant beside a migration hid a later one](grant-beside-a-migration-hid-a-later-one.md), and an idle session took its check to be late
+- [Joins of locked tables delayed the others](locked-joins-filled-the-pools-queue.md)
+- [A late worker said `up-to-date`](late-worker-said-up-to-date.md), before it was released
 - [A subscriber of a standby stopped at the upgrade](subscriber-of-a-standby-stops-at-the-upgrade.md): `reread/subscriber-of-a-standby-stops-at-the-upgrade`
 - [One client of a proxy vouched for another](one-proxied-client-vouches-for-another.md), and [a handle from an earlier release had no term](old-handle-has-no-term.md)
 - [A first file of shapes came back after one that had a pool](first-file-returns-after-one-with-a-pool.md)

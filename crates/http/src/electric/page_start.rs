@@ -36,7 +36,6 @@ pub struct PageStart {
     /// How many requests in a row have got no further.
     tries: u32,
     /// Whether there may be fewer rows than `sent`.
-    #[serde(skip)]
     may_be_short: bool,
 }
 

@@ -153,7 +153,10 @@ impl Client {
     pub fn ask(&mut self, count: usize) -> (Place, Responses<Rejection>) {
         let place = *self.audience.lock().serve_nodes.choose(&mut self.random).expect("some node serves");
         let process = self.world.process(place).expect("it has been booted");
-        let (shape, offset, there) = (self.shape.clone(), self.offset.clone(), process.clone());
+        // In half of the seeds it brings no witness, which would hide that the nodes have missed a restore.
+        let bring =
+            |it: Offset| Offset { witness: it.witness.filter(|_| self.world.has_unseen_restores), ..it };
+        let (shape, offset, there) = (self.shape.clone(), self.offset.clone().map(bring), process.clone());
         let refetched = self.refetched;
         let work = stream::once(async move {
             match there.roles().and_then(|roles| Some(crate::node::worker_for(roles.serve.as_ref()?, &shape)))

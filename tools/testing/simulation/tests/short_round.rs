@@ -19,14 +19,19 @@ fn no_promise_is_broken_for_queries_that_use_the_time() {
 fn nor_for_users_who_narrow_named_shapes() {
     let round = round(run_with_users, 0..40, 12, 1);
     assert_eq!(round.violations, [].into());
-    for name in ["related_events_of_users", "aggregates_of_users", "screens_checked growth"] {
+    for name in
+        ["related_events_of_users", "aggregates_of_users", "screens_checked growth", "screens_checked stream"]
+    {
         assert!(round.counts[&format!("simulation_{name}")].0 > 0, "{name}");
     }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    let seeds = || (100..112).map(run).collect::<Vec<_>>();
+    let seeds = || {
+        let others = (100..103).flat_map(|seed| [run_with_users(seed), streams::screens::check(seed)]);
+        (100..112).map(run).chain(others).collect::<Vec<_>>()
+    };
     // Another thread has other hashers, and other tasks' ids fall between its own.
     let (other, here) = (std::thread::spawn(seeds), seeds());
     assert_eq!(other.join().unwrap(), here);

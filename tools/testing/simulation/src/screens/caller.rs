@@ -1,8 +1,10 @@
 //! One user's requests over HTTP, each of which goes to any node.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use metrics::counter;
 use rand::prelude::*;
 use serde_json::Value;
@@ -103,6 +105,38 @@ impl Caller {
         self.advance(copy, &messages, (&handle, offset))
     }
 
+    /// Follows an event stream for a while. It returns the copy as of the last `up-to-date`, or `None` if the client must
+    /// begin again.
+    pub async fn stream(&self, mut copy: Copy, time: Duration) -> Result<Option<Copy>, String> {
+        let (url, Copy { handle, offset, .. }) = (&self.query(copy.query).url, &copy);
+        let url = format!("{url}&offset={offset}&handle={handle}&live=true&live_sse=true");
+        let pieces = door::events(&self.world, self.any_node(), &url, &self.token);
+        let mut pieces = pin!(pieces.take_until(sleep(time)));
+        let (mut text, mut handle, mut held) = (Vec::new(), String::new(), Vec::new());
+        while let Some(piece) = pieces.next().await {
+            text.extend(piece);
+            let whole = text.iter().rposition(|byte| *byte == b'\n').map_or(0, |end| end + 1);
+            for line in String::from_utf8_lossy(text.drain(..whole).as_slice()).lines() {
+                if let Some(next) = line.strip_prefix(": electric-handle ") {
+                    handle = next.into();
+                }
+                let Some(message) = line.strip_prefix("data: ") else { continue };
+                let message: Value = message.parse().map_err(|_| format!("Protocol: {url} gets {line}"))?;
+                let Some(offset) = message["headers"]["offset"].as_str() else {
+                    held.extend(Some(message).filter(is_change));
+                    continue;
+                };
+                counter!("simulation_screens_checked", "by" => "stream").increment(1);
+                let after = self.advance(&copy, &std::mem::take(&mut held), (&handle, offset.into()));
+                let Some(after) = after.map_err(|it| format!("{it}; on an event stream"))? else {
+                    return Ok(None);
+                };
+                copy = after;
+            }
+        }
+        Ok(Some(copy))
+    }
+
     /// Whether it is a window that grows, and has as many rows as it may.
     pub fn is_full(&self, copy: &Copy) -> bool {
         let own = copy.rows.keys().filter(|(relation, _)| *relation == 0).count();
@@ -181,12 +215,8 @@ impl Caller {
                     self.back_off().await;
                     continue;
                 };
-                // Any page of a first sync may meet a row that fails. A window that was not full can be told to refetch
-                // if it takes many pages to grow.
-                let is_beginning = match (from, &refusal) {
-                    (None, refusal) => matches!(refusal, Refusal::Invalid(_)),
-                    (Some(from), _) => from.query != query && all.first.is_some() && !self.is_full(from),
-                };
+                // Any page of a first sync may meet a row that fails.
+                let is_beginning = from.is_none() && matches!(refusal, Refusal::Invalid(_));
                 let from = all.last.as_ref().filter(|_| !is_beginning);
                 let from = from.map(|(handle, offset)| position_of(offset).map(|at| (&**handle, at)));
                 self.judge.refused(query, from.transpose()?, &refusal)?;

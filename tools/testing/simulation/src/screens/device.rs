@@ -94,7 +94,7 @@ impl Device {
         let (held, saved) = (self.copy(query).cloned(), self.saved.choose(&mut self.random).cloned());
         let is_full = self.entries.len() > self.caller.queries.len() + 2;
         let mut opened = None;
-        match (self.random.random_range(0..12), saved) {
+        match (self.random.random_range(0..14), saved) {
             (0, _) => self.connection = None,
             (1, _) => self.send(json!({ "type": "token", "token": self.caller.token })),
             (2, _) => self.saved.extend(held),
@@ -110,6 +110,9 @@ impl Device {
                 let windows = copies.filter(|copy| self.caller.query(copy.query).grows.is_some());
                 let Some(window) = windows.choose(&mut self.random).cloned() else { return Ok(()) };
                 opened = self.caller.grow(&window).await?;
+            }
+            (11..13, saved) if let Some(copy) = held.or(saved.clone()) => {
+                opened = self.caller.stream(copy, time * 8).await?;
             }
             _ => opened = self.caller.sync(query).await?,
         }

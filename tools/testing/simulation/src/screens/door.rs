@@ -8,6 +8,7 @@ use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use http_body_util::{BodyExt, Empty};
+use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
@@ -20,7 +21,7 @@ use sv_ports::Ingest;
 use tokio::sync::mpsc;
 
 use crate::client::PATIENCE;
-use crate::process::call;
+use crate::process::{Process, call};
 use crate::world::{Place, World};
 use crate::{cpu, session};
 
@@ -66,7 +67,7 @@ impl Door {
             Access::new(Some(SECRET)).with_named_shapes(shapes.clone(), tokens)
         };
         let config = Config {
-            // The node spreads these times by a counter that all seeds share, so clients give up first.
+            // The node spreads these times by a counter that all seeds share, so clients must give up first.
             heartbeat: Duration::from_secs(3600),
             channel_heartbeat,
             ..session::config()
@@ -86,26 +87,58 @@ pub fn token(claims: &Value) -> String {
     jsonwebtoken::encode(&Default::default(), &claims, &key).expect("any claims can be signed")
 }
 
+/// Sends a request on a new connection. The future that comes with the response drives both ends of that connection.
+async fn send(
+    process: Arc<Process>,
+    request: Request<Empty<Bytes>>,
+) -> Option<(Response<Incoming>, impl Future<Output = ()>)> {
+    let (ours, theirs) = tokio::io::duplex(1 << 16);
+    let serving = process.roles()?.door.as_ref()?.server.serve(theirs);
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(ours)).await.ok()?;
+    let mut driver = future::join(serving, connection).then(|_| future::pending()).boxed();
+    let (response, _) =
+        future::select(sender.send_request(request).map(Result::ok).boxed(), driver.as_mut().map(|()| None))
+            .await
+            .factor_first();
+    Some((response?, driver))
+}
+
+fn request(url: &str, token: &str) -> Request<Empty<Bytes>> {
+    let request = Request::get(url).header(AUTHORIZATION, format!("Bearer {token}"));
+    request.body(Empty::new()).expect("the URL is encoded")
+}
+
 /// Returns `None` if the connection breaks before the response is whole.
 pub async fn get(world: &Arc<World>, place: Place, url: &str, token: &str) -> Option<Response<Bytes>> {
-    let request = Request::get(url).header(AUTHORIZATION, format!("Bearer {token}"));
-    let request = request.body(Empty::<Bytes>::new()).expect("the URL is encoded");
-    let process = world.process(place)?;
-    let there = process.clone();
+    let (process, request) = (world.process(place)?, request(url, token));
+    let sent = send(process.clone(), request);
     let exchange = async move {
-        let (ours, theirs) = tokio::io::duplex(1 << 16);
-        let serving = there.roles()?.door.as_ref()?.server.serve(theirs);
-        let (mut sender, connection) =
-            hyper::client::conn::http1::handshake(TokioIo::new(ours)).await.ok()?;
-        let ask = async move {
-            let (head, body) = sender.send_request(request).await.ok()?.into_parts();
-            let body = body.collect().await.ok()?.to_bytes();
-            charge(str::from_utf8(&body).ok()?);
-            Some(Response::from_parts(head, body))
-        };
-        future::join3(serving, connection, ask).await.2
+        let (response, driver) = sent.await?;
+        let (head, body) = response.into_parts();
+        let body = body.collect().into_stream().take_until(driver).boxed().next().await?.ok()?.to_bytes();
+        charge(str::from_utf8(&body).ok()?);
+        Some(Response::from_parts(head, body))
     };
     call(world, (Place::Clients, process), PATIENCE, exchange.into_stream()).next().await?.ok()?
+}
+
+/// The text of an event stream, as it arrives. It is empty if the request is refused, and ends if the connection breaks.
+/// The response's handle comes first, in the form of the comment that changes it.
+pub fn events(world: &Arc<World>, place: Place, url: &str, token: &str) -> BoxStream<'static, Bytes> {
+    let process = world.process(place).expect("it has been booted");
+    let text = send(process.clone(), request(url, token)).map(|sent| {
+        let (response, driver) = sent.filter(|(response, _)| response.status().is_success())?;
+        let handle =
+            format!(": electric-handle {}\n\n", response.headers()["electric-handle"].to_str().ok()?);
+        let body = response.into_body().into_data_stream().take_until(driver);
+        let body = body.scan((), |(), piece| future::ready(piece.ok()));
+        Some(
+            stream::iter([handle.into()])
+                .chain(body.inspect(|piece| charge(&String::from_utf8_lossy(piece)))),
+        )
+    });
+    let text = text.map(stream::iter).flatten_stream().flatten();
+    call(world, (Place::Clients, process), PATIENCE, text).filter_map(|it| future::ready(it.ok())).boxed()
 }
 
 /// The client's end of a channel.
