@@ -193,6 +193,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [A unique index as a key](unique-keys.md): no trigger announces its loss in time, so the table is put in doubt.
 - [Screens at `73920182`](screens-at-73920182.md): the row cache and shared plans save 5% of the cores, first syncs are slower, and no size passes.
 - [Lenses](lenses.md): narrowed queries are derived from their named shape's subscription, exactly. They lost until plans were shared.
+- [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
 - [Screens](screens.md): the mix costs five times its budget, and collapsed in two ways.
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.

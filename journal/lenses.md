@@ -62,7 +62,6 @@ The sizes are estimates for Kestrel's tasks. A reader that needs deleted rows wh
 
 | reason | why |
 |---|---|
-| `related_rows` | No lens is built for them yet. |
 | `time` | A filter with `now()` changes its answer when no row changes. |
 | `scan` | The scope would hear of every change to the table. |
 | `own_key` | The client's filter has a selective key, and the scope is absent or crowded. One task's comments would otherwise start a scope of all that the user may see. |

@@ -113,6 +113,7 @@ pub use interface::{
     Reason, Statistics,
 };
 pub use progress::Progress;
+pub use related::{OPENING_ROWS, Page as RelatedPage};
 pub use subscriptions::{identity, plan_ending};
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};
 pub use usage::{Part, Usage};

@@ -11,6 +11,7 @@ use sv_model::{Cursor, Edge, Group, Row, SortKey, planted};
 use sv_query::ReplicaMode;
 
 use crate::fit::{Home, Lens, groups_in};
+use crate::related::Related;
 use crate::scan::WORK_PER_STEP;
 use crate::source::{GivesUp, Source};
 use crate::window::{Packed, Step, Window, Written};
@@ -23,13 +24,15 @@ const WINDOW_ROW_WORK: usize = 32;
 pub struct Memory {
     account: Account,
     needs_deleted_rows: bool,
-    window: Option<Box<Charged<Packed>>>,
+    window: Option<Arc<Charged<Packed>>>,
+    /// A lens with relations must read this again before it goes on at all. See [`Lens::due`].
+    pub(crate) related: Option<Box<Related>>,
 }
 
 impl Memory {
     /// Unless the reader `needs_deleted_rows`, a delete's row may have only the columns that its message needs.
     pub fn new(account: &Account, needs_deleted_rows: bool) -> Memory {
-        Memory { account: account.clone(), needs_deleted_rows, window: None }
+        Memory { account: account.clone(), needs_deleted_rows, window: None, related: None }
     }
 
     /// Another for the same reader, which has been forgotten.
@@ -39,14 +42,22 @@ impl Memory {
 
     /// Takes what it remembers, and leaves it forgotten.
     pub fn take(&mut self) -> Memory {
-        Memory { window: self.window.take(), ..self.blank() }
+        Memory { window: self.window.take(), related: self.related.take(), ..self.blank() }
+    }
+
+    pub(crate) fn account(&self) -> &Account {
+        &self.account
+    }
+
+    pub(crate) fn forget_window(&mut self) {
+        self.window = None;
     }
 
     pub(crate) fn keep(&mut self, window: Window, lens: &Lens) {
         let is_whole = self.needs_deleted_rows || lens.plan.replica == ReplicaMode::Full;
-        let packed = window.pack(lens.limit(), (!is_whole).then(|| lens.order().slots()).as_deref());
+        let packed = window.pack(lens.limit(), (!is_whole).then(|| lens.slots_of_deletes()).as_deref());
         self.window = None;
-        self.window = Charged::new(&self.account, Class::Work, packed).ok().map(Box::new);
+        self.window = Charged::new(&self.account, Class::Work, packed).ok().map(Arc::new);
     }
 }
 
@@ -84,7 +95,23 @@ struct Supplies {
 impl Lens {
     /// Takes whole transactions until one needs a read, or until it has done about `most` work. `memory` must be that of the
     /// position before the first, and becomes that of the last which is taken.
+    /// Nothing may be [due](Lens::due).
     pub fn advance_now(
+        &self,
+        memory: &mut Memory,
+        events: (&[Event], usize),
+        out: &mut Vec<Event>,
+    ) -> Result<Advanced, GivesUp> {
+        let (former, first) = (self.has_relations().then(|| memory.window.clone()), out.len());
+        let mut done = self.advance_own_now(memory, events, out)?;
+        if let Some(former) = former.filter(|_| !self.relate_now(memory, &out[first..])) {
+            (memory.window, done.events) = (former, 0);
+            out.truncate(first);
+        }
+        Ok(done)
+    }
+
+    fn advance_own_now(
         &self,
         memory: &mut Memory,
         (events, most): (&[Event], usize),
@@ -109,7 +136,7 @@ impl Lens {
     }
 
     /// Takes whole transactions until it has done about `most` work, and at least one. If it is cancelled or fails, `memory`
-    /// is of no use.
+    /// is of no use. It gives only the query's own events, which must then be [related](Lens::relate).
     pub async fn advance<S: Source>(
         &self,
         source: &S,

@@ -32,10 +32,13 @@ pub(crate) enum Home {
 }
 
 impl Lens {
-    /// It reads nothing. The plans must be those of a shape that [narrows by row](sv_query::Shape::narrows_by_row) and has
-    /// no relations, and of [its scope](sv_query::Shape::scope), under one catalog.
+    /// It reads nothing. The plans must be those of a shape that [narrows by row](sv_query::Shape::narrows_by_row),
+    /// and of [its scope](sv_query::Shape::scope), under one catalog.
     pub fn bind(plan: Arc<Plan>, params: Params, scope: Arc<Plan>) -> Result<Lens, GivesUp> {
-        assert!(plan.relations.is_empty(), "a lens has no related rows");
+        let mut related = plan.relations.iter().flat_map(|relation| &relation.plan.selects);
+        if related.any(|select| select.is_clock() && !select.paths.is_empty()) {
+            return Err(GivesUp::Time);
+        }
         let (own, theirs) = (&plan.outer().paths, &scope.outer().paths);
         // A client's list may leave out some of a path's constants, but none that a row which passes its filter has.
         let is_same = |(own, theirs): (&AccessPath, &AccessPath)| {

@@ -9,6 +9,8 @@
 //! the scope's events ─────────────────────────────► filter ─► move a window's fence ─► events  advance
 //! ```
 //!
+//! [Related rows](related) are a further stage, after either of those.
+//!
 //! It gives the very pages and events that the query's own subscription would. So wherever a case is rare, such as a filter
 //! that fails on a row, the lens [gives up](GivesUp), and the caller goes on from the same place with such a subscription.
 //!
@@ -18,6 +20,7 @@ mod changes;
 mod difference;
 mod fit;
 mod opening;
+mod related;
 mod scan;
 mod source;
 mod window;
@@ -25,4 +28,4 @@ mod window;
 pub use changes::{Advanced, Memory};
 pub use fit::Lens;
 pub use opening::Opened;
-pub use source::{GivesUp, Source};
+pub use source::{GivesUp, Source, Watch};

@@ -22,6 +22,19 @@ impl Lens {
     pub async fn open<S: Source>(
         &self,
         source: &S,
+        place: (Position, Option<Cursor>),
+        memory: &mut Memory,
+    ) -> Result<Opened, S::Error> {
+        match self.has_relations() {
+            true => Box::pin(self.open_related(source, place, memory)).await,
+            false => self.open_own(source, place, memory).await,
+        }
+    }
+
+    /// The same without any related rows.
+    pub(crate) async fn open_own<S: Source>(
+        &self,
+        source: &S,
         (at, after): (Position, Option<Cursor>),
         memory: &mut Memory,
     ) -> Result<Opened, S::Error> {

@@ -13,6 +13,8 @@ pub enum GivesUp {
     OtherPaths,
     /// Its scope hears of every change to the table.
     Scan,
+    /// A relation's filter uses `now()`.
+    Time,
     /// Its filter, its order or its aggregate fails on a row. The engine knows whether that row matters.
     RowFails,
     /// It would have to read or hold too many rows. The engine shares such work among the members of a team.
@@ -50,10 +52,35 @@ pub trait Source: Sync {
         filter: Option<Arc<Filter>>,
     ) -> impl Future<Output = Result<Page, Self::Error>> + Send;
 
+    /// The same for related rows. Nobody is charged for it, since a user's budget would tell of the rows that they may not see.
+    fn read_unpaid(
+        &self,
+        groups: &[Group],
+        want: Want,
+        after: Option<Cursor>,
+    ) -> impl Future<Output = Result<Page, Self::Error>> + Send;
+
+    /// One that has no groups yet.
+    fn watch(&self) -> Box<dyn Watch>;
+
     fn page_bytes(&self) -> usize;
 
     fn fuel(&self) -> &Fuel;
 
     /// A window is about to read rows that a change has left it without.
     fn note_refill(&self);
+}
+
+/// Hears of the changes to the groups on which a lens's related rows depend, and wakes its reader. It may give false alarms.
+pub trait Watch: Send + Sync {
+    /// The last position at which one of the groups may have changed.
+    fn changed_through(&self) -> Position;
+
+    /// Whether that may concern this group, since the lens last had all the changes.
+    fn may_have_changed(&self, group: &Group) -> bool;
+
+    /// Watches these groups, whose changes the lens has taken up to a position. The log may be further already.
+    fn set(&mut self, groups: &mut dyn Iterator<Item = Group>, after: Position);
+
+    fn bytes(&self) -> usize;
 }

@@ -5,6 +5,7 @@
 
 mod implied;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -82,6 +83,18 @@ impl RelationPlan {
             lists.insert(lists.len() - limits, Vec::new());
             Params::new(lists)
         }
+    }
+
+    /// The index of each access path of its selects, with the columns of those rows on which it depends, ascending.
+    pub fn used_slots(&self) -> impl Iterator<Item = (SelectId, &Index, Vec<Slot>)> {
+        self.plan.selects.iter().enumerate().flat_map(move |(id, select)| {
+            select.paths.iter().map(move |path| {
+                let keys = path.index.by.0.iter().chain(&select.output.0).map(|(slot, _)| slot);
+                let sent = self.plan.columns.iter().filter(|_| id == Plan::OUTER);
+                let used = BTreeSet::from_iter(keys.chain(sent).chain(&select.reads).copied());
+                (id, &path.index, used.into_iter().collect())
+            })
+        })
     }
 
     /// No row is looked up by a subquery's values, so only the access paths need any.

@@ -167,7 +167,8 @@ impl Client {
         let (reader, mut memory) =
             (ScopeReader::new(self, narrowed, Priority::FirstSync), self.memory(false));
         let Opened { rows, more } = narrowed.lens.open(&reader, (at, after), &mut memory).await?;
-        *narrowed.opened.lock() = self.plan().window.as_ref().map(|_| Box::new((at, memory)));
+        *narrowed.opened.lock() =
+            (self.plan().window.is_some() || narrowed.lens.has_relations()).then(|| Box::new((at, memory)));
         Ok(SyncPage { at, rows, more })
     }
 

@@ -327,11 +327,13 @@ impl Feed {
             let changed = shared.changed.notified();
             front.hearing.keeps_clients()?;
             self.client.is_open()?;
-            let found = if until == Until::News {
-                shared.tail.lock().after(&self.progress)
-            } else {
-                self.to_frontier(&shared.tail.lock())
-            };
+            let position = || shared.tail.lock().position().unwrap_or_default();
+            let found =
+                if until == Until::News && !(self.due().is_some() && self.has_related_work(position())) {
+                    shared.tail.lock().after(&self.progress)
+                } else {
+                    self.to_frontier(&shared.tail.lock())
+                };
             match found {
                 Found::Events(events, reached, is_newest) => {
                     let is_current =

@@ -24,6 +24,7 @@ use crate::named_shapes::NamedShapes;
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
 use crate::registry::Registry;
+use crate::watches::Watches;
 use crate::witnesses::{KnownCommits, Witnesses};
 
 /// How long a request waits for the log, or for its turn, before it is told to try again.
@@ -60,6 +61,8 @@ pub(crate) struct Front {
     pub dictionaries: Dictionaries,
     pub named_shapes: NamedShapes,
     pub forms: Forms,
+    /// The groups on which narrowed queries' related rows depend.
+    pub watches: Watches,
     /// Shares the time that narrowed queries take outside the engine.
     pub scheduler: Arc<Scheduler>,
     encoders: Arc<Semaphore>,
@@ -83,6 +86,7 @@ impl Front {
             witnesses: Witnesses::new(common.store.clone()),
             scheduler: Scheduler::new(2 * config.tuning.turn.get(), 4 * config.tuning.turn.get()),
             forms: Forms::default(),
+            watches: Default::default(),
             common,
             registry: RwLock::default(),
             progress: watch::Sender::new(None),
@@ -112,6 +116,7 @@ impl Front {
         self.recent.forget();
         self.due.set(Position::default());
         self.witnesses.start(commits);
+        self.watches.start(position);
         self.move_to(epoch, Mark::whole(position), Commits::forget);
         self.hearing.note(false);
     }

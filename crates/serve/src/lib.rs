@@ -67,6 +67,7 @@ mod tail_writer;
 mod templates;
 mod timeline;
 mod upkeep;
+mod watches;
 mod witnesses;
 mod workers;
 

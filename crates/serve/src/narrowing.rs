@@ -64,9 +64,7 @@ impl Serve {
         scope: &Shape,
     ) -> Result<Option<Client>, Stop> {
         let (front, scope_name) = (self.front(), name_of(scope));
-        if !shape.relations.is_empty() {
-            return Err(Stop::GivesUp("related_rows"));
-        } else if host.audiences.is_large(scope_name) {
+        if host.audiences.is_large(scope_name) {
             return Err(Stop::GivesUp("many_groups"));
         }
         let planned = front.hearing.unless_let_go(host.planner.plan(shape, &[])).await;

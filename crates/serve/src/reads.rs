@@ -164,8 +164,14 @@ impl Gateway {
     }
 
     /// A read that a lens makes. The subscription is charged for any page that there was no room for.
-    pub async fn read_for_client(&self, read: Read, fuel: &Fuel, payer: &Shared) -> Result<Page, StoreError> {
-        let charge = |dropped: Page| _ = payer.source_bytes.fetch_add(dropped.filled_bytes, Relaxed);
+    pub async fn read_for_client(
+        &self,
+        read: Read,
+        fuel: &Fuel,
+        payer: Option<&Shared>,
+    ) -> Result<Page, StoreError> {
+        let charge =
+            |dropped: Page| _ = payer.map(|it| it.source_bytes.fetch_add(dropped.filled_bytes, Relaxed));
         let (rows, limit_bytes) = (self.rows.for_narrowed_queries(fuel.clone()), read.limit_bytes);
         Ok(match self.read_within_room(&rows, read, charge).await? {
             (page, None) => page,

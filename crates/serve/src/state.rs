@@ -197,6 +197,7 @@ impl State {
     fn follow(&mut self, batch: Arc<Batch>) {
         self.delays.arrived(&batch);
         self.scan_limits.count_changes(&batch);
+        self.front.watches.hear(&batch).into_iter().for_each(|scope| self.tails.alert(scope));
         let now = Instant::now();
         let mut effects = self.engine.step(now - self.started, Input::Batch(batch.clone()));
         if let Some(last) = batch.transactions.iter().rfind(|it| it.catalog.is_some()) {

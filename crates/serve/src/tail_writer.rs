@@ -155,6 +155,14 @@ impl TailWriter {
         });
     }
 
+    /// Has a scope's clients look at it again, because some of their related rows may have changed.
+    pub fn alert(&mut self, id: SubscriptionId) {
+        if let Some(Entry { shared, .. }) = self.subscriptions.get(id) {
+            shared.change_tail(|_| ());
+            self.own.to_wake.push(shared.clone());
+        }
+    }
+
     /// The subscription is no longer live, so its clients must catch up.
     pub fn fall_behind(&mut self, id: SubscriptionId) {
         self.change(id, |shared| shared.change_tail(|tail| tail.stop()));

@@ -35,7 +35,7 @@ use crate::usage::Part;
 use crate::views::Views;
 
 /// An opening takes the query's rows so many at a time. That decides the order of a first sync, so all nodes must agree.
-const OPENING_ROWS: usize = 64;
+pub const OPENING_ROWS: usize = 64;
 /// Each level of relations and of their subqueries takes a load. With more, views are being trimmed as fast as they come.
 const MOST_WAITS: usize = 512;
 /// Other pages count their rows' bytes. A catch-up's count their events', which for short rows are about this many times more.

@@ -35,8 +35,8 @@ use std::collections::BTreeMap;
 use sv_model::{Batch, Group, Position, Priority, planted};
 use sv_query::Plan;
 
-pub use self::follower::Goal;
 use self::follower::{Common, Follower, Wait};
+pub use self::follower::{Goal, OPENING_ROWS};
 pub use self::pages::Page;
 use self::private::Private;
 use self::watches::Watch;

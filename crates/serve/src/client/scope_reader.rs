@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{Engine, Reason, SubscriptionId, TICK, Unanswered};
-use sv_lens::Source;
+use sv_lens::{Source, Watch};
 use sv_limits::Fuel;
 use sv_model::{Cursor, Group, Page, Position, Priority, Row, Want};
 use sv_ports::{Read, StoreError};
@@ -57,6 +57,50 @@ impl<'a> ScopeReader<'a> {
         Err(Refusal::from(Reason::TooSlow).into())
     }
 
+    async fn read_for(
+        &self,
+        payer: Option<&Client>,
+        groups: &[Group],
+        (want, after): (Want, Option<Cursor>),
+        filter: Option<Arc<Filter>>,
+    ) -> Result<Page, Stop> {
+        let (front, shared, began) = (&self.client.front, payer.map(|it| &*it.shared), Instant::now());
+        loop {
+            let read = Read {
+                history: self.client.history(),
+                groups: groups.to_vec(),
+                want: want.clone(),
+                heard: front.frontier(),
+                after: after.clone(),
+                limit_bytes: front.config.page_bytes,
+                priority: self.fuel.priority(),
+                tab: payer.and_then(|it| it.tab.clone()),
+                filter: filter.clone(),
+                columns: None,
+            };
+            // The node has ended every query that a migration up to `heard` has made wrong.
+            self.client.is_open()?;
+            let read =
+                async { Ok(self.narrowed.host.node.gateway.read_for_client(read, &self.fuel, shared).await) };
+            match front.hearing.unless_let_go(read).await? {
+                Ok(page) => {
+                    shared.inspect(|it| _ = it.source_bytes.fetch_add(page.filled_bytes, Relaxed));
+                    return Ok(page);
+                }
+                Err(StoreError::TooOld | StoreError::Invalid(_)) => {
+                    return Err(Stop::GivesUp("scope_failed"));
+                }
+                Err(error) => {
+                    front.note_failed_read();
+                    if began.elapsed() >= self.patience() {
+                        return Err(Refusal::from(error).into());
+                    }
+                    sleep(began.elapsed().clamp(TICK, LONGEST_PAUSE)).await;
+                }
+            }
+        }
+    }
+
     /// How long it waits out an outage of the store. A client that is sent away must bring the same work to another node.
     fn patience(&self) -> Duration {
         let config = &self.client.front.config;
@@ -95,41 +139,15 @@ impl Source for ScopeReader<'_> {
         after: Option<Cursor>,
         filter: Option<Arc<Filter>>,
     ) -> Result<Page, Stop> {
-        let (Client { front, shared, tab, .. }, began) = (self.client, Instant::now());
-        loop {
-            let read = Read {
-                history: self.client.history(),
-                groups: groups.to_vec(),
-                want: want.clone(),
-                heard: front.frontier(),
-                after: after.clone(),
-                limit_bytes: front.config.page_bytes,
-                priority: self.fuel.priority(),
-                tab: tab.clone(),
-                filter: filter.clone(),
-                columns: None,
-            };
-            // The node has ended every query that a migration up to `heard` has made wrong.
-            self.client.is_open()?;
-            let read =
-                async { Ok(self.narrowed.host.node.gateway.read_for_client(read, &self.fuel, shared).await) };
-            match front.hearing.unless_let_go(read).await? {
-                Ok(page) => {
-                    shared.source_bytes.fetch_add(page.filled_bytes, Relaxed);
-                    return Ok(page);
-                }
-                Err(StoreError::TooOld | StoreError::Invalid(_)) => {
-                    return Err(Stop::GivesUp("scope_failed"));
-                }
-                Err(error) => {
-                    front.note_failed_read();
-                    if began.elapsed() >= self.patience() {
-                        return Err(Refusal::from(error).into());
-                    }
-                    sleep(began.elapsed().clamp(TICK, LONGEST_PAUSE)).await;
-                }
-            }
-        }
+        self.read_for(Some(self.client), groups, (want, after), filter).await
+    }
+
+    async fn read_unpaid(&self, groups: &[Group], want: Want, after: Option<Cursor>) -> Result<Page, Stop> {
+        self.read_for(None, groups, (want, after), None).await
+    }
+
+    fn watch(&self) -> Box<dyn Watch> {
+        Box::new(self.client.front.watches.begin(self.narrowed.lens.plan(), self.client.shared.id))
     }
 
     fn page_bytes(&self) -> usize {

@@ -21,8 +21,29 @@ const EVENT_WORK: usize = 8;
 const PAGES_OF_A_LARGE_TRANSACTION: usize = 4;
 
 impl Feed {
+    /// How far its scope must come before its lens can take what has happened to its related rows, if anything may have.
+    pub(super) fn due(&self) -> Option<Position> {
+        self.client.narrowed.as_ref()?.lens.due(self.memory.as_ref()?, self.progress.complete())
+    }
+
+    /// Whether its lens has work to do on the way to a place in its scope's stream, even with no events there. If that work lies
+    /// further on, the feed is woken when the scope has advanced.
+    pub(super) fn has_related_work(&self, reached: Position) -> bool {
+        let (Some(due), progress) = (self.due(), self.progress.complete()) else { return false };
+        let has_work = due == progress || reached > progress;
+        if let Some(awaited) =
+            Some(due.min(self.client.front.frontier())).filter(|it| !has_work && *it > progress)
+        {
+            self.client.shared.await_position(awaited);
+        }
+        has_work
+    }
+
     /// As much of a step in the scope's stream as needs no read and little work. It is `None` if that is nothing.
     pub(super) fn narrow_now(&mut self, step: Step) -> Option<Step> {
+        if self.has_related_work(step.reached.complete()) {
+            return None;
+        }
         let (Some(narrowed), Some(memory)) = (&self.client.narrowed, &mut self.memory) else {
             return Some(step);
         };
@@ -72,7 +93,7 @@ impl Feed {
         let reader = ScopeReader::new(&self.client, narrowed, priority);
         let step = self.with_a_whole_transaction(step).await?;
         let whole = whole_transactions(&step);
-        let step = match (&step.reached, step.events.first()) {
+        let mut step = match (&step.reached, step.events.first()) {
             (Progress::Within(_), Some(first)) if whole.is_empty() => {
                 let Candidate { position, xid, .. } = *first.candidate;
                 let events = narrowed.lens.cross(&reader, (position, xid), &mut memory).await?;
@@ -86,6 +107,13 @@ impl Feed {
                 step.narrowed_to(advanced.events, events)
             }
         };
+        if narrowed.lens.has_relations() {
+            let span = (self.progress.complete(), step.reached.complete());
+            let (events, reached) =
+                Box::pin(narrowed.lens.relate(&reader, &mut memory, span, &step.events)).await?;
+            let is_newest = step.is_newest && reached == span.1;
+            step = Step { events: events.into(), reached: Progress::Through(reached), is_newest };
+        }
         self.memory = Some(memory);
         Ok(step)
     }

@@ -79,6 +79,7 @@ pub(crate) fn label(reason: GivesUp) -> &'static str {
     match reason {
         GivesUp::OtherPaths => "other_paths",
         GivesUp::Scan => "scan",
+        GivesUp::Time => "time",
         GivesUp::RowFails => "row_failed",
         GivesUp::TooManyRows => "many_rows",
         GivesUp::Inconsistent => {

@@ -15,6 +15,10 @@ mod path_changes;
 mod predicate;
 mod random;
 mod readiness;
+mod related;
+#[expect(dead_code, reason = "the simulation uses the rest")]
+#[path = "../../../../tools/testing/simulation/src/relations.rs"]
+mod relations;
 mod replanning;
 mod resumes;
 mod scan_resumes;

@@ -1,0 +1,240 @@
+//! Related rows that a lens derives: what they cost, and that their stream is the one that the engine gives.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use rand::prelude::*;
+use sv_engine::LATEST;
+use sv_model::{Position, Row};
+use sv_query::{Link, Plan, Related, RowsPassed, Shape};
+use sv_serve::{Config, Event, Feed, Operation, Serve, Subscription};
+use tokio::time::{sleep, timeout};
+
+use crate::predicate::{COLUMNS, DOMAIN, Predicate, TABLES, Window};
+use crate::relations;
+use crate::stories::put;
+use crate::world::{Values, World, shape, values};
+
+const ISSUES: u32 = 0;
+const COMMENTS: u32 = 1;
+const MEMBERS: u32 = 2;
+
+/// Team 1 has the issues 0 to 99, with five comments each that it may see. User 1 is its member.
+async fn tracker() -> (Arc<World>, Serve) {
+    let world = World::new(&[
+        ("issues", &["id", "team", "rank"]),
+        ("comments", &["id", "issue", "team"]),
+        ("members", &["id", "team", "member"]),
+    ]);
+    world.commit((0..100).map(|id| put(ISSUES, id, 1, id)).chain([put(MEMBERS, 1, 1, 1)]));
+    world.commit((0..500).map(|id| put(COMMENTS, id, id / 5, 1)));
+    let serve = world.serve(Config::default()).await;
+    (world, serve)
+}
+
+/// User 1's first two issues, with the comments of that user's teams.
+async fn list(serve: &Serve, of_comments: &str) -> Subscription {
+    let mine = "team IN (SELECT team FROM members WHERE member = 1)";
+    let on = vec![("id".into(), "issue".into())];
+    let link = Link { name: "comments".into(), shape: "comments".into(), parent: 0, on, is_one: false };
+    let relations = vec![Related { link, shape: shape("comments", &format!("{mine}{of_comments}")) }];
+    let issues = shape("issues", &format!("{mine} NARROWED BY rank + 0 >= 0 ORDER BY rank LIMIT 2"));
+    serve.subscribe(&Shape { relations, ..issues }).await.unwrap()
+}
+
+/// A feed that has been sent its first sync, and waits for changes.
+async fn live(subscription: &Subscription) -> Feed {
+    let mut feed = subscription.follow_to_send(subscription.first_sync(LATEST, None).await.unwrap().at);
+    while !feed.next().await.unwrap().current {}
+    feed
+}
+
+/// Each event of the next chunk, with its relation and its row's id.
+async fn next(feed: &mut Feed) -> Vec<(Operation, u16, i64)> {
+    let chunk = timeout(Duration::from_secs(60), feed.next()).await.expect("it is woken").unwrap();
+    let id = |it: &Event| values(it.candidate.after.as_ref().or(it.candidate.before.as_ref()).unwrap())[0];
+    chunk.events.iter().map(|it| (it.operation, it.relation.0, id(it).unwrap())).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_hears_only_of_its_own_parents_comments() {
+    let (world, serve) = tracker().await;
+    let mut feed = live(&list(&serve, "").await).await;
+    assert_eq!(serve.status().subscriptions, 1);
+
+    struct Woken(std::sync::atomic::AtomicBool);
+    impl std::task::Wake for Woken {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+    let woken = Arc::new(Woken(false.into()));
+    let mut waiting = Box::pin(feed.next());
+    assert!(waiting.poll_unpin(&mut std::task::Context::from_waker(&woken.clone().into())).is_pending());
+    world.commit((1000..2000).map(|id| put(COMMENTS, id, 2 + id % 98, 1)));
+    sleep(Duration::from_millis(100)).await;
+    assert!(!woken.0.load(std::sync::atomic::Ordering::Relaxed));
+    drop(waiting);
+
+    world.0.lock().reads = 0;
+    world.commit_in_parts([put(COMMENTS, 2000, 1, 1), put(COMMENTS, 2001, 1, 2), (COMMENTS, 0, None)], 1);
+    assert_eq!(next(&mut feed).await, [(Operation::Delete, 1, 0), (Operation::Insert, 1, 2000)]);
+    assert_eq!(world.0.lock().reads, 0, "the cache has all that it reads");
+
+    world.commit([put(MEMBERS, 2, 2, 1)]);
+    assert_eq!(next(&mut feed).await, [(Operation::Insert, 1, 2001)]);
+    assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_brings_its_first_comments_and_takes_them_away() {
+    let (world, serve) = tracker().await;
+    let mut feed = live(&list(&serve, " ORDER BY id DESC LIMIT 1").await).await;
+    world.commit([put(ISSUES, 0, 1, 50)]);
+    let (gone, come) = (Operation::Delete, Operation::Insert);
+    assert_eq!(next(&mut feed).await, [(gone, 0, 0), (come, 0, 2), (gone, 1, 4), (come, 1, 14)]);
+    world.commit([(COMMENTS, 14, None)]);
+    assert_eq!(next(&mut feed).await, [(come, 1, 13), (gone, 1, 14)]);
+    assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hidden_comments_neither_make_a_lens_give_up_nor_count_against_its_user() {
+    let (world, _) = tracker().await;
+    world.commit((1000..6000).map(|id| put(COMMENTS, id, 0, 2)));
+    let serve = world.serve(Config { page_bytes: 1 << 10, ..Config::default() }).await;
+    let mut charged = Vec::new();
+    for of_comments in ["", " ORDER BY id DESC LIMIT 5", " NARROWED BY 1 / (team - 2) < 0"] {
+        let subscription = list(&serve, of_comments).await;
+        assert_eq!(subscription.first_sync(LATEST, None).await.unwrap().rows.len(), 12);
+        charged.push(subscription.take_source_bytes());
+    }
+    // The store counts a byte for each group. The scope reads the user's teams, and the issues of one.
+    assert_eq!(charged.iter().sum::<u64>(), 2);
+    assert_eq!(serve.status().subscriptions, 1);
+}
+
+fn sent(plan: &Plan, relation: usize, row: &Row) -> Values {
+    values(&row.keep(&plan.of_relation(relation).columns))
+}
+
+/// The pages of a first sync that skips so many of the query's own rows.
+async fn pages(subscription: &Subscription, at: Position, own: usize) -> Vec<(Vec<Row>, bool)> {
+    let (mut pages, mut after) = (Vec::new(), (own > 0).then(|| RowsPassed { own, further: 0 }.cursor(at)));
+    loop {
+        let page = subscription.first_sync(at, after).await.unwrap();
+        pages.push((page.rows, page.more.is_some()));
+        let Some(more) = page.more else { return pages };
+        after = Some(more);
+    }
+}
+
+/// All that a client is sent in a span. It often gives up waiting, and sometimes resumes.
+async fn stream(
+    subscription: Subscription,
+    (mut position, end): (Position, Position),
+    mut rng: StdRng,
+) -> Vec<(Position, u16, Operation, Option<Values>, Values)> {
+    let (mut feed, mut all, plan) = (subscription.follow_to_send(position), Vec::new(), subscription.plan());
+    while position < end {
+        let patience = Duration::from_millis(1 << rng.random_range(0..12));
+        let chunk = match timeout(patience, feed.next()).await {
+            Ok(chunk) => chunk.unwrap(),
+            Err(_) if rng.random() => continue,
+            Err(_) => feed.now().await.unwrap(),
+        };
+        for Event { operation, relation, candidate, .. } in chunk.events.iter() {
+            let [before, after] = [&candidate.before, &candidate.after]
+                .map(|row| row.as_ref().map(|row| sent(plan, relation.0.into(), row)));
+            let (before, row) = match operation {
+                Operation::Delete => (None, before.unwrap()[..1].to_vec()),
+                _ => (before.filter(|_| *operation == Operation::Update), after.unwrap()),
+            };
+            all.extend((candidate.position <= end).then_some((
+                candidate.position,
+                relation.0,
+                *operation,
+                before,
+                row,
+            )));
+        }
+        position = chunk.through.unwrap_or(position);
+        if chunk.through.is_some() && rng.random_ratio(1, 12) {
+            sleep(Duration::from_millis(1 << rng.random_range(0..9))).await;
+            feed = subscription.follow_to_send(position);
+        }
+    }
+    all
+}
+
+fn random_query(rng: &mut StdRng) -> Shape {
+    let (table, params) = (TABLES[rng.random_range(0..3)], [0; 3].map(|_| rng.random_range(0..DOMAIN)));
+    let scope = ["a IN (0, 1, 2)", "b IN (SELECT a FROM t2 WHERE c = 1)"].choose(rng).unwrap();
+    let mut text =
+        format!("{scope} NARROWED BY ({}) OR id + 0 > 2", Predicate::random(rng, 0).sql(table, &params));
+    if rng.random_ratio(2, 3) {
+        let window = Window::random(rng, COLUMNS.len(), DOMAIN);
+        text += &format!(" ORDER BY {} LIMIT {}", window.order_by(), rng.random_range(1..8));
+    }
+    Shape {
+        relations: relations::included(&relations::random(rng, COLUMNS.len()), &params),
+        ..shape(table, &text)
+    }
+}
+
+/// Returns how many of its queries were derived to the end.
+async fn compare(seed: u64) -> usize {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (world, rows) =
+        (World::new(&TABLES.map(|name| (name, &COLUMNS[..]))), *[6, 12, 40, 200].choose(&mut rng).unwrap());
+    let write = |rng: &mut StdRng| {
+        let rest =
+            Vec::from_iter((0..3).map(|_| rng.random_ratio(9, 10).then(|| rng.random_range(0..DOMAIN))));
+        (rng.random_range(0..3), rng.random_range(0..rows), rng.random_ratio(4, 5).then_some(rest))
+    };
+    (0..3 * rows).for_each(|_| _ = world.commit([write(&mut rng)]));
+    let mut timing = StdRng::from_rng(&mut rng);
+    world.0.lock().delay = Some(Box::new(move || Duration::from_millis(timing.random_range(0..3u64).pow(3))));
+    let config = Config { page_bytes: 1 << rng.random_range(8..16), ..Config::default() };
+    let engine = world.serve(Config { derives_narrowed_queries: false, ..config.clone() }).await;
+    let (lenses, mut pairs) = (world.serve(config).await, Vec::new());
+    for query in Vec::from_iter((0..6).map(|_| random_query(&mut rng))) {
+        pairs.push([engine.subscribe(&query).await.unwrap(), lenses.subscribe(&query).await.unwrap()]);
+    }
+    let (start, mut streams) = (world.commit([]), Vec::new());
+    let span = (start, Position(start.0 + 60));
+    for [own, derived] in &pairs {
+        assert_eq!(own.identity(), derived.identity());
+        for skipped in [rng.random_range(1..70), 0] {
+            assert_eq!(pages(own, start, skipped).await, pages(derived, start, skipped).await, "seed {seed}");
+        }
+        streams.push(
+            [own, derived].map(|it| tokio::spawn(stream(it.clone(), span, StdRng::from_rng(&mut rng)))),
+        );
+    }
+    while !streams.iter().flatten().all(|it| it.is_finished()) {
+        let count = if world.0.lock().database.position < span.1 {
+            *[1, 1, 1, 2, 5, 30].choose(&mut rng).unwrap()
+        } else {
+            0
+        };
+        world.commit_in_parts(Vec::from_iter((0..count).map(|_| write(&mut rng))), rng.random_range(1..20));
+        sleep(Duration::from_millis(rng.random_range(0..4u64).pow(3))).await;
+    }
+    for [own, derived] in streams {
+        assert_eq!(own.await.unwrap(), derived.await.unwrap(), "seed {seed}");
+    }
+    // Each query that has given up has a subscription, besides at most one scope.
+    (2 * pairs.len()).saturating_sub(lenses.status().subscriptions).min(pairs.len())
+}
+
+/// `BUG=name` switches a planted bug on, and `SEEDS` says how many seeds are tried.
+#[test]
+fn a_lens_gives_the_pages_and_the_events_that_the_engine_does() {
+    sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
+    let seeds = std::env::var("SEEDS").map_or(60, |count| count.parse().unwrap());
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
+    let derived: usize = (0..seeds).map(|seed| runtime().unwrap().block_on(compare(seed))).sum();
+    assert!(derived > 3 * seeds as usize, "only {derived} were derived");
+}
