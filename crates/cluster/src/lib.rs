@@ -49,6 +49,9 @@ pub type Replies = BoxStream<'static, Result<NodeReply, Unreachable>>;
 pub trait PeerTransport: Send + Sync + 'static {
     /// Carries the request to [`ClusterNode::answer`]. It must fail soon if that node is dead or paused.
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies;
+
+    /// The same for [`ClusterNode::link`], whose caller goes on sending for as long as the replies last.
+    fn link(&self, to: &Announcement, orders: BoxStream<'static, Bytes>) -> Replies;
 }
 
 /// One node's client for all the others.
@@ -77,19 +80,24 @@ impl Cluster {
     }
 
     fn call(&self, to: &Announcement, mut request: NodeRequest) -> Replies {
-        let (roster, id) = (self.roster.clone(), to.id);
-        metrics::counter!("sharedview_peer_calls_total").increment(1);
-        let failed = move |error: &Unreachable| {
-            metrics::counter!("sharedview_peer_calls_failed_total").increment(1);
-            tracing::debug!(%error, "a call failed");
-            roster.suspect(id);
-        };
         let tab = request.tab().cloned();
-        let replies = self.transport.call(to, request).inspect_err(failed).boxed();
+        let replies = self.counted(to.id, self.transport.call(to, request));
         match tab {
             Some(tab) => charges::collect(replies, tab),
             None => replies,
         }
+    }
+
+    /// Counts a call, and suspects the node if it fails.
+    fn counted(&self, node: NodeId, replies: Replies) -> Replies {
+        let roster = self.roster.clone();
+        metrics::counter!("sharedview_peer_calls_total").increment(1);
+        let failed = move |error: &Unreachable| {
+            metrics::counter!("sharedview_peer_calls_failed_total").increment(1);
+            tracing::debug!(%error, "a call failed");
+            roster.suspect(node);
+        };
+        replies.inspect_err(failed).boxed()
     }
 
     /// For calls that are frequent and usually take no work, and so show how far away the node is.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
@@ -169,10 +170,13 @@ impl ClusterNode {
         }
     }
 
+    /// A node that is no serve node ends the link at once.
+    pub fn link(&self, orders: BoxStream<'static, Bytes>) -> BoxStream<'static, NodeReply> {
+        let messages = self.relay.as_ref().map(|relay| relay.link(orders));
+        futures::stream::iter(messages).flatten().map(NodeReply::Relay).boxed()
+    }
+
     pub fn answer(self: Arc<ClusterNode>, request: NodeRequest) -> BoxStream<'static, NodeReply> {
-        if let (NodeRequest::FollowRelay, Some(relay)) = (&request, &self.relay) {
-            return relay.follow().map(NodeReply::Relay).boxed();
-        }
         let NodeRequest::Fill(request) = request else {
             let answer = |request| async move { self.answer_once(request).await };
             return charges::with_answer(request, answer, |reply| reply);
@@ -202,9 +206,6 @@ impl ClusterNode {
             }
             (NodeRequest::Read(_) | NodeRequest::ReadResident(_) | NodeRequest::Copy { .. }, None, _) => {
                 NodeReply::StoreFailed(StoreError::Unavailable(Outage::NotResident))
-            }
-            (NodeRequest::ToRelay(message), ..) if let Some(relay) = &self.relay => {
-                NodeReply::Relay(relay.receive(message).await)
             }
             (NodeRequest::Silence, Some(store), _) => {
                 let status = store.status();

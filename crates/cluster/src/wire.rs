@@ -60,7 +60,7 @@ pub enum NodeRequest {
     StoreHealth,
     /// An edge's message to a serve node. Only the HTTP layer understands it.
     ToRelay(Bytes),
-    /// Its replies go on for as long as the edge's link lasts.
+    /// Opens a link. For as long as that lasts, the call's body goes on with `ToRelay`, and its replies with `Relay`.
     FollowRelay,
     /// Asks which nodes' announcements are reaching the node.
     Hears,

@@ -1,23 +1,17 @@
 //! Between an edge and the serve nodes behind it. Only the HTTP layer understands the messages.
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
 use crate::{NodeId, Outage};
 
 /// A serve node, as edges see it.
-#[async_trait]
 pub trait Relay: Send + Sync + 'static {
-    /// Opens a link, which lasts as long as the stream. A message is made only when the stream is polled.
-    fn follow(&self) -> BoxStream<'static, Bytes>;
-
-    /// Takes a message that goes the other way. Returns nothing, or else why it has been refused.
-    async fn receive(&self, message: Bytes) -> Bytes;
+    /// Opens a link, which lasts as long as the result. A message is made only when that is polled.
+    fn link(&self, orders: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes>;
 }
 
 /// An edge's way to all the [`Relay`]s.
-#[async_trait]
 pub trait Relays: Send + Sync + 'static {
     /// Some of them may be down.
     fn nodes(&self) -> Vec<NodeId>;
@@ -27,9 +21,10 @@ pub trait Relays: Send + Sync + 'static {
         false
     }
 
-    /// It fails soon if the node is dead, paused or cut off.
-    fn follow(&self, node: NodeId) -> BoxStream<'static, Result<Bytes, Outage>>;
-
-    /// Carries a message to [`Relay::receive`].
-    async fn send(&self, node: NodeId, message: Bytes) -> Result<Bytes, Outage>;
+    /// Carries the messages of [`Relay::link`], in order. It fails soon if the node is dead, paused or cut off.
+    fn link(
+        &self,
+        node: NodeId,
+        orders: BoxStream<'static, Bytes>,
+    ) -> BoxStream<'static, Result<Bytes, Outage>>;
 }

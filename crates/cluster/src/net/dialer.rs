@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
+use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
-use http_body_util::Full;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
@@ -16,7 +19,7 @@ use sv_ports::{NodeId, Priority};
 
 use super::detours::Detours;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
-use crate::wire::{MAX_REPLY_BYTES, NodeReply, NodeRequest, frame};
+use crate::wire::{MAX_REPLY_BYTES, NodeReply, NodeRequest, WireError, frame};
 use crate::{Announcement, PeerTransport, Replies, Roster, Unreachable};
 
 /// A peer that has calls outstanding is pinged after this much silence.
@@ -29,7 +32,8 @@ const BULK_PATIENCE: Duration = Duration::from_secs(3);
 /// standbys after a pause.
 const RELAY_PATIENCE: Duration = Duration::from_secs(8);
 
-type PeerConnection = Shared<BoxFuture<'static, Result<SendRequest<Full<Bytes>>, String>>>;
+type Body = UnsyncBoxBody<Bytes, WireError>;
+type PeerConnection = Shared<BoxFuture<'static, Result<SendRequest<Body>, String>>>;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Route {
@@ -103,15 +107,14 @@ impl Dialer {
         });
         connection.unwrap_or_else(|_| Err("this node is stopping".to_owned())).boxed().shared()
     }
-}
 
-impl PeerTransport for Dialer {
-    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
-        let patience = match request {
-            NodeRequest::FollowRelay | NodeRequest::ToRelay(_) => RELAY_PATIENCE,
-            _ if request.priority() >= Priority::FirstSync => BULK_PATIENCE,
-            _ => URGENT_PATIENCE,
-        };
+    fn send(
+        &self,
+        to: &Announcement,
+        request: &NodeRequest,
+        patience: Duration,
+        body: Result<Body, WireError>,
+    ) -> Replies {
         let route = Route { id: to.id, address: to.address.clone(), priority: request.priority(), patience };
         let connection = self
             .connections
@@ -122,7 +125,7 @@ impl PeerTransport for Dialer {
         let address = to.address.clone();
         let has_fallback = request.fallback().is_some();
         let call = async move {
-            let body = Full::new(frame(&request).map_err(|error| error.to_string())?);
+            let body = body.map_err(|error| error.to_string())?;
             let request = hyper::Request::post("http://peer/").body(body).expect("the request is constant");
             let response = connection.await?.send_request(request).await.map_err(describe)?;
             Ok(messages(response.into_body(), MAX_REPLY_BYTES).map(move |reply| match reply? {
@@ -134,5 +137,20 @@ impl PeerTransport for Dialer {
         };
         let unreachable = move |reason: String| Unreachable(format!("cannot reach {address}: {reason}"));
         call.try_flatten_stream().map_err(unreachable).boxed()
+    }
+}
+
+impl PeerTransport for Dialer {
+    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
+        let patience =
+            if request.priority() >= Priority::FirstSync { BULK_PATIENCE } else { URGENT_PATIENCE };
+        let body = frame(&request).map(|it| Full::new(it).map_err(|never| match never {}).boxed_unsync());
+        self.send(to, &request, patience, body)
+    }
+
+    fn link(&self, to: &Announcement, orders: BoxStream<'static, Bytes>) -> Replies {
+        let requests = stream::iter([NodeRequest::FollowRelay]).chain(orders.map(NodeRequest::ToRelay));
+        let body = StreamBody::new(requests.map(|request| frame(&request).map(Frame::data)));
+        self.send(to, &NodeRequest::FollowRelay, RELAY_PATIENCE, Ok(body.boxed_unsync()))
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::future::ready;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -135,11 +135,15 @@ async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>, rooms: Room
                 tokio::spawn(detours::carry(call, node.roster.clone()));
                 stream::empty().boxed()
             } else {
-                match pin!(messages(call.into_body(), MAX_FRAME_BYTES))
-                    .next()
-                    .await
-                    .ok_or("the call is empty")?
-                {
+                let mut requests = messages(call.into_body(), MAX_FRAME_BYTES).boxed();
+                match requests.next().await.ok_or("the call is empty")? {
+                    Ok(NodeRequest::FollowRelay) => {
+                        let order = |request| {
+                            if let Ok(NodeRequest::ToRelay(it)) = request { Some(it) } else { None }
+                        };
+                        let orders = requests.scan((), move |(), request| ready(order(request)));
+                        node.link(orders.boxed()).map(|reply| frame_within(&reply, MAX_REPLY_BYTES)).boxed()
+                    }
                     Ok(request) => frames(node, request, rooms),
                     Err(reason) => stream::iter([frame(&NodeReply::Unreadable(reason))]).boxed(),
                 }

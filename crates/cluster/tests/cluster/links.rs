@@ -47,6 +47,10 @@ impl Network {
 struct Port(usize, Arc<Mutex<Network>>);
 
 impl PeerTransport for Port {
+    fn link(&self, _: &Announcement, _: futures::stream::BoxStream<'static, bytes::Bytes>) -> Replies {
+        unreachable!("these tests have no edges")
+    }
+
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let (network, to) = (self.1.lock(), to.id.0 as usize);
         let is_unknown = network.older_builds.contains(&to) && !matches!(request, NodeRequest::Silence);

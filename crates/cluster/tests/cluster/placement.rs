@@ -50,6 +50,10 @@ pub struct World {
 }
 
 impl PeerTransport for World {
+    fn link(&self, _: &Announcement, _: futures::stream::BoxStream<'static, bytes::Bytes>) -> Replies {
+        unreachable!("these tests have no edges")
+    }
+
     fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
         let network = self.network.lock();
         if network.calls_fail || network.paused.contains(&to.id.0) {

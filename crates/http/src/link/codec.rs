@@ -20,9 +20,6 @@ const MOST_TEXTS: usize = 1024;
 /// What a node says of itself in a message. It holds for all of that message's writes.
 #[derive(Default, Serialize, Deserialize)]
 pub struct News {
-    /// The number by which the edge's calls name the link. The first message has it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub link: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub report: Option<Report>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -130,7 +127,7 @@ impl Decoder {
         let (length, rest) = message.split_first_chunk().ok_or(DecodeError::Damaged)?;
         let (envelope, mut texts) =
             rest.split_at_checked(u32::from_be_bytes(*length) as usize).ok_or(DecodeError::Damaged)?;
-        let Envelope { news, items, mut notes, mut signals } = format::decode(envelope)?;
+        let Envelope { news, items, mut notes, mut signals } = format::decode_trusted(envelope)?;
         let Decoder(memory) = self;
         let mut read = |item| {
             let Item::Write { text, mark, has_notes } = item else {

@@ -8,22 +8,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::channel::mpsc;
+use futures::channel::{mpsc, oneshot};
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_model::{Catalog, Epoch, Position, format};
+use sv_model::{Catalog, Epoch, Position};
 use sv_ports::{Ingest, NodeId, Outage, Relays};
 use sv_serve::{Refusal, ShapesJudge};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::batches::batches;
 use super::codec::{Decoder, News};
 use super::conversation::{Heard, Link};
 use super::delivery::deliver;
 use super::line::Turn;
 use super::messages::Edition;
-use super::orders::{Batch, Up};
 use super::placement::{Placement, ServeNode, TICK};
 
 const NO_NODE: Refusal = Refusal::Unavailable("no serve node is available");
@@ -34,8 +34,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const SILENCE: Duration = Duration::from_secs(30);
 /// A client waits half as long again as a heartbeat should take, which by default leaves two seconds.
 const SILENCE_INTERVAL: Duration = Duration::from_millis(500);
-/// The most that one call to a node carries.
-const CALL_MESSAGES: usize = 512;
 
 pub struct Edge {
     relays: Arc<dyn Relays>,
@@ -108,12 +106,17 @@ impl Edge {
 
     /// Runs one link to its end.
     async fn keep_link(self: Arc<Edge>, node: NodeId) {
-        let mut messages = Messages(self.relays.follow(node), Decoder::default());
-        let (number, report, edition) = match messages.next().await {
-            Ok((News { link: Some(number), report: Some(report), edition }, _)) => (number, report, edition),
+        // The link's age begins once the node has answered, so that the node never takes a delay for less than it was.
+        let (answered, began) = oneshot::channel();
+        let (sender, orders) = mpsc::unbounded();
+        let batches =
+            async { batches(orders, began.await.unwrap_or_else(|_| Instant::now())) }.flatten_stream();
+        let mut messages = Messages(self.relays.link(node, batches.boxed()), Decoder::default());
+        let (report, edition) = match messages.next().await {
+            Ok((News { report: Some(report), edition }, _)) => (report, edition),
             outcome => return tracing::debug!(reason = outcome.err(), "cannot open a link to a serve node"),
         };
-        let (sender, orders) = mpsc::unbounded();
+        _ = answered.send(Instant::now());
         let link = Link::new(node, move |up| _ = sender.unbounded_send(up));
         let new = ServeNode::new(link.clone(), report, self.relays.is_near(node));
         self.placement.lock().nodes.insert(node, new);
@@ -125,11 +128,7 @@ impl Edge {
             });
             Some((turn, messages))
         });
-        let reason = tokio::select! {
-            biased;
-            Err(reason) = self.send_orders(node, number, orders) => reason,
-            reason = deliver(&link, turns) => reason,
-        };
+        let reason = deliver(&link, turns).await;
         tracing::warn!(node = %format_args!("{:016x}", node.0), reason, "lost a serve node");
         metrics::counter!("sharedview_edge_links_lost_total").increment(1);
         let mut placement = self.placement.lock();
@@ -137,24 +136,6 @@ impl Edge {
         placement.judge_nodes();
         drop(placement);
         link.close();
-    }
-
-    /// One call is under way at a time, which keeps their order. After a failure nobody can tell what the node has taken.
-    async fn send_orders(
-        &self,
-        node: NodeId,
-        number: u64,
-        orders: mpsc::UnboundedReceiver<Up>,
-    ) -> Result<Infallible, String> {
-        let (mut batches, began) = (orders.ready_chunks(CALL_MESSAGES), Instant::now());
-        loop {
-            let messages = batches.next().await.expect("the link has the sender");
-            let request = format::encode(&Batch { link: number, age: began.elapsed(), messages }).into();
-            let refusal = self.relays.send(node, request).await.map_err(|outage| outage.to_string())?;
-            if !refusal.is_empty() {
-                return Err(String::from_utf8_lossy(&refusal).into());
-            }
-        }
     }
 
     fn take_news(&self, node: NodeId, News { report, edition, .. }: News) {

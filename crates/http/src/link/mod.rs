@@ -2,7 +2,7 @@
 //!
 //! Each request for a shape, and each channel, is one *conversation*. The side with the socket has authorised it, and sends
 //! `orders`. A worker answers with finished bytes, as `messages`. Between threads they pass as they are, and between an
-//! edge and a serve node by the `codec`.
+//! edge and a serve node in `batches` and by the `codec`.
 //!
 //! ```text
 //!  call ──► conversation ───── orders, credit ────► peer ──► a task on a worker
@@ -13,6 +13,7 @@
 //! An `edge` has a link to the `relay` of each serve node, and its `placement` moves calls between them, by way of a
 //! `standby`.
 
+mod batches;
 pub mod call;
 mod codec;
 pub mod conversation;

@@ -17,15 +17,6 @@ use crate::electric::request::Continuation;
 use crate::stream::handle;
 use crate::stream::offset::Offset;
 
-/// One call from an edge to a serve node.
-#[derive(Serialize, Deserialize)]
-pub struct Batch {
-    pub link: u64,
-    /// The link's age when the edge encoded this, from which the node can tell how long it has been on its way.
-    pub age: Duration,
-    pub messages: Vec<Up>,
-}
-
 #[derive(Serialize, Deserialize)]
 pub enum Up {
     /// Begins a conversation, on the worker that the hash picks.
@@ -37,6 +28,13 @@ pub enum Up {
     /// So many more bytes have gone to the socket.
     Credit(ConversationId, u32),
     Detach(ConversationId),
+}
+
+impl Up {
+    /// Whether a client may be waiting for it. The others can go with the next that one is.
+    pub fn is_urgent(&self) -> bool {
+        !matches!(self, Up::Attach { .. } | Up::Detach(_) | Up::Order(_, Order::Keep(..) | Order::Forget(_)))
+    }
 }
 
 /// A conversation is a [standby](super::standby) until it has had `Answer` or `Open`.

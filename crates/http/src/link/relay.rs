@@ -1,13 +1,11 @@
 //! A serve node's side of its edges.
 
-use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_stream::stream;
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -16,10 +14,12 @@ use sv_model::format;
 use sv_query::Shape;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
+use super::batches::Batch;
 use super::codec::{Encoder, News};
 use super::messages::{Condition, Edition, Report};
-use super::orders::{Batch, Order, Up};
+use super::orders::{Order, Up};
 use super::peer::Peer;
 use super::placement::{LAG, TICK};
 use crate::access::warrant::Warrant;
@@ -34,13 +34,7 @@ const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Relay {
     status: Arc<Status>,
-    edges: Mutex<BTreeMap<u64, Weak<Edge>>>,
-    next_link: AtomicU64,
-}
-
-struct Edge {
-    peer: Peer,
-    transit: Mutex<Transit>,
+    edges: Mutex<Vec<Weak<Peer>>>,
 }
 
 struct Status {
@@ -65,11 +59,10 @@ impl Status {
 }
 
 impl Relay {
-    /// `nonce` must be new at each start of the process, so that no call finds the link of another edge.
-    pub fn start(workers: Arc<Workers>, nonce: u64) -> Arc<Relay> {
+    pub fn start(workers: Arc<Workers>) -> Arc<Relay> {
         let status =
             Arc::new(Status { workers, is_leaving: false.into(), has_begun_to_leave: Notify::new() });
-        let relay = Arc::new(Relay { status, edges: Mutex::default(), next_link: nonce.into() });
+        let relay = Arc::new(Relay { status, edges: Mutex::default() });
         let watched = Arc::downgrade(&relay);
         tokio::spawn(async move {
             while let Some(edges) = watched.upgrade().map(|relay| relay.edges().len()) {
@@ -80,10 +73,10 @@ impl Relay {
         relay
     }
 
-    fn edges(&self) -> Vec<Arc<Edge>> {
+    fn edges(&self) -> Vec<Arc<Peer>> {
         let mut edges = self.edges.lock();
-        edges.retain(|_, edge| edge.strong_count() > 0);
-        edges.values().filter_map(Weak::upgrade).collect()
+        edges.retain(|edge| edge.strong_count() > 0);
+        edges.iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Asks the edges to move to other nodes.
@@ -95,7 +88,7 @@ impl Relay {
     /// The same, but returns only once they have moved, or seem to have nowhere to go.
     pub async fn leave(&self) {
         self.give_notice();
-        let count = || self.edges().iter().map(|edge| edge.peer.conversations()).sum::<usize>();
+        let count = || self.edges().iter().map(|edge| edge.conversations()).sum::<usize>();
         let fewer_than = async |former| {
             while count() >= former {
                 sleep(TICK).await;
@@ -107,60 +100,58 @@ impl Relay {
     }
 }
 
-#[async_trait]
 impl sv_ports::Relay for Relay {
-    fn follow(&self) -> BoxStream<'static, Bytes> {
-        let (status, transit) =
-            (self.status.clone(), Mutex::new(Transit { latest: (Duration::ZERO, Instant::now()) }));
-        let edge = Arc::new(Edge { peer: status.workers.peer(), transit });
-        let mut link = Some(self.next_link.fetch_add(1, Relaxed));
-        self.edges.lock().extend(link.map(|number| (number, Arc::downgrade(&edge))));
+    fn link(&self, orders: BoxStream<'static, Bytes>) -> BoxStream<'static, Bytes> {
+        let (status, edge) = (self.status.clone(), Arc::new(self.status.workers.peer()));
+        self.edges.lock().push(Arc::downgrade(&edge));
+        let mut receiving = AbortOnDropHandle::new(tokio::spawn(receive(edge.clone(), orders)));
         let sent_bytes = metrics::counter!("sharedview_relayed_bytes_total");
         let messages = stream! {
             let (mut encoder, mut sent, mut report_due) = (Encoder::default(), None::<Edition>, Instant::now());
             loop {
                 tokio::select! {
                     biased;
-                    _ = timeout_at(report_due, edge.peer.outbox.await_turn()) => {}
+                    _ = &mut receiving => break,
+                    _ = timeout_at(report_due, edge.outbox.await_turn()) => {}
                     () = status.has_begun_to_leave.notified() => report_due = Instant::now(),
                 }
-                let (turn, now) = (edge.peer.outbox.take_turn(), Instant::now());
+                let (turn, now) = (edge.outbox.take_turn(), Instant::now());
                 let report = (report_due <= now).then(|| status.report());
                 report_due = if report.is_some() { now + REPORT_INTERVAL } else { report_due };
                 // It is read last, so that the edge has each catalog before anything from under it.
                 let Some(edition) = status.workers.edition() else { break };
                 let edition = Some(edition).filter(|it| sent.as_ref().is_none_or(|sent| !it.precedes(sent)));
                 sent = edition.clone().or(sent);
-                let message = encoder.encode(News { link: link.take(), report, edition }, turn);
+                let message = encoder.encode(News { report, edition }, turn);
                 sent_bytes.increment(message.len() as u64);
                 yield message;
             }
         };
         messages.boxed()
     }
+}
 
-    async fn receive(&self, request: Bytes) -> Bytes {
-        let Batch { link, age, messages } = match format::decode(&request) {
+/// Returns once the edge has gone, or has sent what this node cannot read.
+async fn receive(edge: Arc<Peer>, mut batches: BoxStream<'static, Bytes>) {
+    let mut transit = Transit { latest: (Duration::ZERO, Instant::now()) };
+    while let Some(batch) = batches.next().await {
+        let Batch { age, messages } = match format::decode_trusted(&batch) {
             Ok(batch) => batch,
-            Err(error) => return error.to_string().into(),
+            Err(error) => return tracing::warn!(%error, "cannot read an edge's orders"),
         };
-        let Some(edge) = self.edges.lock().get(&link).and_then(Weak::upgrade) else {
-            return "it has ended the link".into();
-        };
-        let delay = edge.transit.lock().delay(age);
+        let delay = transit.delay(age);
         for mut up in messages {
             if let Up::Order(_, order) = &mut up {
                 adopt(order, delay);
             }
-            edge.peer.receive(up);
+            edge.receive(up);
         }
-        Bytes::new()
     }
 }
 
-/// Finds out how long an edge's calls have been held up, without comparing the two clocks.
+/// Finds out how long an edge's batches have been held up, without comparing the two clocks.
 struct Transit {
-    /// The edge's clock at the latest call, and what this node's would have said if that had not been held up.
+    /// The edge's clock at the latest batch, and what this node's would have said if that had not been held up.
     latest: (Duration, Instant),
 }
 
@@ -198,7 +189,7 @@ fn adopt(order: &mut Order, delay: Duration) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_call_that_was_held_up_is_told_from_a_clock_that_drifts() {
+async fn a_batch_that_was_held_up_is_told_from_a_clock_that_drifts() {
     let (mut transit, hour) =
         (Transit { latest: (Duration::ZERO, Instant::now()) }, Duration::from_secs(3600));
     for hours in 1..100 {

@@ -130,7 +130,7 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
     if flags.has(Role::Serve) {
         let serve = Serve::start(serve_config(arguments)?, log.clone(), cluster.clone(), cluster.clone());
         let workers = Workers::start(serve, &http_config(arguments)?);
-        relay = listener.is_some().then(|| Relay::start(workers.clone(), rand::random()));
+        relay = listener.is_some().then(|| Relay::start(workers.clone()));
         roles.serving = Some((Upstream::Workers(workers), cluster.clone()));
     } else if flags.has(Role::Edge) {
         let edge = Edge::start(cluster.clone(), cluster.clone(), !flags.no_spares);

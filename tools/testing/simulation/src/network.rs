@@ -11,10 +11,11 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rand::prelude::*;
 use sv_cluster::wire::{Announcement, NodeReply, NodeRequest};
-use sv_cluster::{PeerTransport, Replies, Unreachable};
+use sv_cluster::{ClusterNode, PeerTransport, Replies, Unreachable};
 use sv_log::{Answerer, Freshness, Network, Records, Stored};
 use sv_ports::{LogError, Outage, Priority, Register};
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::cpu;
@@ -24,6 +25,7 @@ use crate::world::{Place, World};
 /// A reader that falls further behind than this is a slow consumer, and loses messages.
 const MAILBOX: usize = 64;
 const JETSTREAM_PATIENCE: Duration = Duration::from_secs(2);
+const PEER_PATIENCE: Duration = Duration::from_millis(750);
 
 type Listeners<T> = BTreeMap<Place, mpsc::Sender<T>>;
 
@@ -172,9 +174,14 @@ impl Register for Port {
     }
 }
 
-impl PeerTransport for Port {
-    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
-        let place = Place::Node(to.address.parse().expect("an address is a node's number"));
+impl Port {
+    fn reach(
+        &self,
+        to: &Announcement,
+        (patience, groups): (Duration, usize),
+        answer: impl FnOnce(Arc<ClusterNode>) -> BoxStream<'static, NodeReply> + Send + 'static,
+    ) -> Replies {
+        let place = place_of(to);
         self.world.trace(format_args!("{:?} calls {place:?}", self.place));
         // As in the real handshake, a node does not answer for the one that had its address before.
         let listening = self.world.process(place).and_then(|process| {
@@ -187,20 +194,49 @@ impl PeerTransport for Port {
                 .into_stream()
                 .boxed();
         };
-        let patience =
-            Duration::from_millis(if request.priority() == Priority::FirstSync { 3000 } else { 750 });
-        let groups = match &request {
-            NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.groups.len(),
-            _ => 0,
-        };
         let pay = move |reply: &NodeReply| {
             cpu::charge(cpu::CALL, 1);
             if let NodeReply::Page(page) = reply {
                 cpu::charge(cpu::GROUP_OR_ROW, groups + page.items.len());
             }
         };
-        let answer = stream::once(async move { node.upgrade().expect("it is running").answer(request) });
+        let answer = stream::once(async move { answer(node.upgrade().expect("it is running")) });
         let replies = call(&self.world, (self.place, process), patience, answer.flatten().inspect(pay));
         replies.inspect_ok(pay).map_err(Unreachable).boxed()
     }
+}
+
+impl PeerTransport for Port {
+    fn call(&self, to: &Announcement, request: NodeRequest) -> Replies {
+        let patience =
+            if request.priority() == Priority::FirstSync { 4 * PEER_PATIENCE } else { PEER_PATIENCE };
+        let groups = match &request {
+            NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.groups.len(),
+            _ => 0,
+        };
+        self.reach(to, (patience, groups), |node| node.answer(request))
+    }
+
+    fn link(&self, to: &Announcement, mut orders: BoxStream<'static, Bytes>) -> Replies {
+        let (Port { world, place: from }, place) = (self.clone(), place_of(to));
+        let (sender, mut arrived) = mpsc::unbounded_channel();
+        let carry = async move {
+            while let Some(order) = orders.next().await {
+                world.travel(from, place).await;
+                _ = sender.send(order);
+            }
+        };
+        // The node may never hear that the edge has gone.
+        let arrived = stream::poll_fn(move |context| arrived.poll_recv(context)).chain(stream::pending());
+        let orders = arrived.inspect(|_| cpu::charge(cpu::CALL, 1)).boxed();
+        let mut carrying = JoinSet::new();
+        carrying.spawn(carry);
+        self.reach(to, (PEER_PATIENCE, 0), |node| node.link(orders))
+            .inspect(move |_| _ = carrying.len())
+            .boxed()
+    }
+}
+
+fn place_of(node: &Announcement) -> Place {
+    Place::Node(node.address.parse().expect("an address is a node's number"))
 }

@@ -101,7 +101,7 @@ impl Machine {
             self.serve_config.unwrap_or_else(|| serve_config(random, retention, port.world.draw_tuning()));
         let serve = self.serves.then(|| Serve::start(config, log.clone(), cluster.clone(), cluster.clone()));
         let workers = serve.clone().map(|serve| Workers::start(serve, &session::config()));
-        let relay = workers.clone().map(|workers| Relay::start(workers, random.random()) as _);
+        let relay = workers.clone().map(|workers| Relay::start(workers) as _);
         let edge = is_edge.then(|| Upstream::Edge(Edge::start(cluster.clone(), cluster.clone(), true)));
         let upstream = workers.map(Upstream::Workers).or(edge);
         let copy = store.clone().map(|store| store as Arc<dyn StoreCopy>);

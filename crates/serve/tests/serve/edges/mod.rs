@@ -6,7 +6,6 @@ mod takeover;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -31,7 +30,7 @@ const USERS: i64 = 40;
 enum Wire {
     #[default]
     Open,
-    /// Its messages wait, as behind a full socket. Calls go through.
+    /// Its messages wait, as behind a full socket. Orders go through.
     Held,
     /// Each message takes a [`MOMENT`].
     Slow,
@@ -49,20 +48,25 @@ enum Fork {
 struct Nodes {
     relays: Mutex<[Arc<Relay>; 2]>,
     wires: [watch::Sender<Wire>; 2],
-    sent_bytes: Mutex<[usize; 2]>,
+    sent_bytes: Arc<Mutex<[usize; 2]>>,
     received_bytes: Arc<Mutex<usize>>,
     links: Mutex<[usize; 2]>,
 }
 
-#[async_trait]
 impl Relays for Nodes {
     fn nodes(&self) -> Vec<NodeId> {
         vec![NodeId(0), NodeId(1)]
     }
 
-    fn follow(&self, NodeId(node): NodeId) -> BoxStream<'static, Result<Bytes, Outage>> {
+    fn link(
+        &self,
+        NodeId(node): NodeId,
+        orders: BoxStream<'static, Bytes>,
+    ) -> BoxStream<'static, Result<Bytes, Outage>> {
         self.links.lock()[node as usize] += 1;
-        let link = (self.relays.lock()[node as usize].follow(), self.wires[node as usize].clone());
+        let sent = self.sent_bytes.clone();
+        let orders = orders.inspect(move |message| sent.lock()[node as usize] += message.len()).boxed();
+        let link = (self.relays.lock()[node as usize].link(orders), self.wires[node as usize].clone());
         let messages = stream::unfold(link, |(mut messages, wire)| async move {
             let message = tokio::select! {
                 biased;
@@ -77,12 +81,6 @@ impl Relays for Nodes {
         });
         let received = self.received_bytes.clone();
         messages.inspect(move |message| *received.lock() += message.as_ref().map_or(0, Bytes::len)).boxed()
-    }
-
-    async fn send(&self, NodeId(node): NodeId, message: Bytes) -> Result<Bytes, Outage> {
-        self.sent_bytes.lock()[node as usize] += message.len();
-        let relay = self.relays.lock()[node as usize].clone();
-        Ok(relay.receive(message).await)
     }
 }
 
@@ -106,7 +104,7 @@ impl Rig {
         world.commit((0..USERS).map(|user| put(MEMBERS, user, 1, user)).chain([put(TEAM_PROJECTS, 1, 1, 1)]));
         let serves = [world.serve(Config::default()).await, world.serve(Config::default()).await];
         let workers = serves.clone().map(|serve| Workers::start(serve, &http_config()));
-        let relays = Mutex::new(workers.clone().map(|workers| Relay::start(workers, 0)));
+        let relays = Mutex::new(workers.clone().map(Relay::start));
         let (wires, sent_bytes, received_bytes, links) = Default::default();
         let nodes = Arc::new(Nodes { relays, wires, sent_bytes, received_bytes, links });
         let edge = Edge::start(nodes.clone(), world.clone(), has_spares);
@@ -354,7 +352,7 @@ async fn a_restore_that_only_the_edge_remembers_sends_its_clients_away() {
         rig.world.0.lock().commits.0.iter_mut().for_each(|commit| commit.micros += i64::from(is_restored));
         for node in 0..2 {
             let workers = Workers::start(rig.world.serve(Config::default()).await, &http_config());
-            rig.nodes.relays.lock()[node] = Relay::start(workers, 1000);
+            rig.nodes.relays.lock()[node] = Relay::start(workers);
         }
         rig.set([Wire::Open; 2]);
         rig.world.commit([put(TASKS, 1, 1, 0)]);
