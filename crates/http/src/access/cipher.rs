@@ -1,10 +1,11 @@
 //! Encrypts or signs what a client must carry and may not change, under a key that the secret gives every node.
 
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::pbkdf2::{self, PBKDF2_HMAC_SHA256};
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -33,33 +34,32 @@ impl Purpose {
     }
 }
 
-/// It crosses a link as its keys.
+/// It crosses a link as its keys, with every request. Few of those use it, so the rest is made when it is needed.
 #[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Keys", into = "Keys")]
+#[serde(try_from = "Bytes", into = "Bytes")]
 pub struct Cipher(Arc<Expanded>);
 
 type Keys = [[u8; 32]; 2];
 
+#[derive(Default)]
 struct Expanded {
     keys: Keys,
-    cipher: LessSafeKey,
-    signing_key: [u8; 32],
+    cipher: OnceLock<Box<LessSafeKey>>,
+    signing_key: OnceLock<[u8; 32]>,
 }
 
-impl From<Keys> for Cipher {
-    fn from(keys: Keys) -> Cipher {
-        let cipher = LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &keys[0]).expect("32 bytes"));
-        Cipher(Arc::new(Expanded {
-            keys,
-            cipher,
-            signing_key: blake3::derive_key("sharedview handles", &keys[1]),
-        }))
+impl TryFrom<Bytes> for Cipher {
+    type Error = &'static str;
+
+    fn try_from(bytes: Bytes) -> Result<Cipher, &'static str> {
+        let (&[one, other], []) = bytes.as_chunks() else { return Err("a cipher has two keys") };
+        Ok(Cipher(Arc::new(Expanded { keys: [one, other], ..Expanded::default() })))
     }
 }
 
-impl From<Cipher> for Keys {
-    fn from(cipher: Cipher) -> Keys {
-        cipher.0.keys
+impl From<Cipher> for Bytes {
+    fn from(cipher: Cipher) -> Bytes {
+        Bytes::copy_from_slice(cipher.0.keys.as_flattened())
     }
 }
 
@@ -68,12 +68,19 @@ impl Cipher {
         let mut keys = Keys::default();
         let (purpose, output) = (b"sharedview page offsets", keys.as_flattened_mut());
         pbkdf2::derive(PBKDF2_HMAC_SHA256, ROUNDS, purpose, secret.as_bytes(), output);
-        keys.into()
+        Cipher(Arc::new(Expanded { keys, ..Expanded::default() }))
+    }
+
+    fn cipher(&self) -> &LessSafeKey {
+        let key = || UnboundKey::new(&CHACHA20_POLY1305, &self.0.keys[0]).expect("32 bytes");
+        self.0.cipher.get_or_init(|| Box::new(LessSafeKey::new(key())))
     }
 
     pub fn sign(&self, content: &impl Serialize) -> [u8; 32] {
-        blake3::keyed_hash(&self.0.signing_key, &postcard::to_stdvec(content).expect("plain data encodes"))
-            .into()
+        let key =
+            self.0.signing_key.get_or_init(|| blake3::derive_key("sharedview handles", &self.0.keys[1]));
+        let content = postcard::to_extend(content, Vec::with_capacity(1024));
+        blake3::keyed_hash(key, &content.expect("plain data encodes")).into()
     }
 
     /// The nonce is derived from the content. Every node so gives a page the same offset, and caches can share
@@ -83,8 +90,7 @@ impl Cipher {
         let hash =
             blake3::Hasher::new_keyed(&self.0.keys[1]).update(purpose.label()).update(&bytes).finalize();
         let nonce: [u8; NONCE_LEN] = *hash.as_bytes().first_chunk().expect("32 bytes");
-        self.0
-            .cipher
+        self.cipher()
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
                 Aad::from(purpose.label()),
@@ -98,7 +104,7 @@ impl Cipher {
     pub fn decrypt<T: DeserializeOwned>(&self, purpose: Purpose, encrypted: &[u8]) -> Option<T> {
         let (nonce, rest) = encrypted.split_first_chunk()?;
         let (nonce, mut rest) = (Nonce::assume_unique_for_key(*nonce), rest.to_vec());
-        postcard::from_bytes(self.0.cipher.open_in_place(nonce, Aad::from(purpose.label()), &mut rest).ok()?)
+        postcard::from_bytes(self.cipher().open_in_place(nonce, Aad::from(purpose.label()), &mut rest).ok()?)
             .ok()
     }
 }

@@ -13,13 +13,11 @@ use sv_model::format;
 use tokio::time::{Instant, sleep_until};
 
 use super::orders::Up;
+use super::pace::Pace;
 
 const MOST_ORDERS: usize = 512;
 /// How long an order for which no client waits may wait for another.
 const IDLE_DELAY: Duration = Duration::from_millis(20);
-/// After a burst of a few, batches go only this often.
-const INTERVAL: Duration = Duration::from_millis(2);
-const BURST: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Batch {
@@ -30,8 +28,7 @@ pub struct Batch {
 
 pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream<Item = Bytes> {
     stream! {
-        // A leaky bucket: when all the batches so far will have been forgiven.
-        let mut forgiven_at = began;
+        let mut pace = Pace::default();
         while let Some(first) = orders.next().await {
             let (mut messages, mut due) = (Vec::new(), Instant::now() + IDLE_DELAY);
             let (mut next, mut timer) = (Some(first), pin!(sleep_until(due)));
@@ -39,7 +36,7 @@ pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream
                 due = due.min(match up {
                     // It would otherwise limit how fast a page is sent.
                     Up::Credit(..) => began,
-                    _ if up.is_urgent() => forgiven_at.checked_sub(BURST * INTERVAL).unwrap_or(began),
+                    _ if up.awaited_by().is_some() => pace.pause_until().unwrap_or(began),
                     _ => due,
                 });
                 messages.push(up);
@@ -55,9 +52,8 @@ pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream
                     }
                 }
             }
-            let now = Instant::now();
-            forgiven_at = forgiven_at.clamp(now, now + BURST * INTERVAL) + INTERVAL;
-            yield format::encode(&Batch { age: now - began, messages }).into();
+            pace.count_message(messages.iter().filter_map(Up::awaited_by));
+            yield format::encode(&Batch { age: began.elapsed(), messages }).into();
         }
     }
 }
@@ -80,5 +76,5 @@ async fn a_lone_order_goes_at_once_and_a_stream_of_them_in_few_batches() {
     drop(sender);
     let sent = Vec::from_iter(sent.await.unwrap().iter().map(|it| (it.age.as_millis(), it.messages.len())));
     assert_eq!((sent[0], sent[1].1), ((5, 2), 1));
-    assert!(sent.len() < 70 && sent.iter().map(|it| it.1).sum::<usize>() == 1003, "{sent:?}");
+    assert!(sent.len() < 130 && sent.iter().map(|it| it.1).sum::<usize>() == 1003, "{sent:?}");
 }

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU32};
 use std::task::Poll;
-use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, timeout_at};
 
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Signal, Write};
+use super::pace::Pace;
 
 /// A longer write is large.
 const SMALL_BYTES: usize = 8 << 10;
@@ -25,8 +25,6 @@ const SMALL_BYTES: usize = 8 << 10;
 const TURN_BYTES: usize = 256 << 10;
 /// It has at most this many small ones, so that an edge goes on hearing from the node while it writes them.
 const TURN_WRITES: usize = 4096;
-/// A turn costs both ends about as much as a write to a socket. So after one, small writes gather for this long.
-const TURN_INTERVAL: Duration = Duration::from_millis(1);
 
 pub type Turn = Vec<(ConversationId, Down)>;
 
@@ -34,6 +32,7 @@ pub type Turn = Vec<(ConversationId, Down)>;
 pub struct Outbox {
     queues: Mutex<Queues>,
     has_news: Notify,
+    has_large: Notify,
 }
 
 #[derive(Default)]
@@ -41,32 +40,41 @@ struct Queues {
     small: VecDeque<(ConversationId, Down)>,
     /// The large writes, and whatever follows one in its conversation.
     large: VecDeque<(Line, Down)>,
-    last_turn: Option<Instant>,
+    pace: Pace,
     is_closed: bool,
+}
+
+impl Queues {
+    fn is_empty(&self) -> bool {
+        self.small.is_empty() && self.large.is_empty()
+    }
+
+    /// A large write does not wait, since its conversation has stopped.
+    fn pause_until(&self) -> Option<Instant> {
+        self.pace.pause_until().filter(|_| self.large.is_empty() && self.small.len() < TURN_WRITES)
+    }
 }
 
 impl Outbox {
     /// Returns when a turn is due. It is cancel-safe.
     pub async fn await_turn(&self) {
-        loop {
-            let last_turn = match &*self.queues.lock() {
-                Queues { large, .. } if !large.is_empty() => return,
-                Queues { small, last_turn, .. } => (!small.is_empty()).then_some(*last_turn),
-            };
-            match last_turn {
-                Some(Some(at)) if at.elapsed() < TURN_INTERVAL => {
-                    return sleep_until(at + TURN_INTERVAL).await;
-                }
-                Some(_) => return,
-                None => self.has_news.notified().await,
-            }
+        // Small writes wake nobody during a pause.
+        let pause_until = || self.queues.lock().pause_until();
+        while let Some(end) = pause_until() {
+            _ = timeout_at(end, self.has_large.notified()).await;
+        }
+        while self.queues.lock().is_empty() {
+            self.has_news.notified().await;
         }
     }
 
     pub fn take_turn(&self) -> Turn {
         let mut queues = self.queues.lock();
+        let Queues { small, pace, .. } = &mut *queues;
+        if !small.is_empty() {
+            pace.count_message(small.iter().map(|(id, _)| *id));
+        }
         if queues.small.len() > TURN_WRITES {
-            queues.last_turn = None;
             return queues.small.drain(..TURN_WRITES).collect();
         }
         let (mut turn, mut bytes) = (Vec::from(std::mem::take(&mut queues.small)), 0);
@@ -78,8 +86,6 @@ impl Outbox {
             line.waiting.fetch_sub(1, SeqCst);
             line.waker.wake();
         }
-        // A lone conversation is a request and its answer, which nothing should delay.
-        queues.last_turn = turn.iter().any(|(id, _)| *id != turn[0].0).then(Instant::now);
         turn
     }
 
@@ -151,12 +157,13 @@ impl Line {
     fn push(&self, down: Down) {
         let LineState { id, outbox, waiting, .. } = &*self.0;
         let mut queues = outbox.queues.lock();
-        let was_empty = queues.small.is_empty() && queues.large.is_empty();
+        let was_empty = queues.is_empty();
         if queues.is_closed {
             return;
         } else if length(&down) > SMALL_BYTES || waiting.load(SeqCst) > 0 {
             waiting.fetch_add(1, SeqCst);
             queues.large.push_back((self.clone(), down));
+            outbox.has_large.notify_one();
         } else {
             queues.small.push_back((*id, down));
         }
@@ -170,6 +177,30 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_quiet_link_sends_at_once_and_a_busy_one_gathers_all_but_large_writes() {
+        for (gap_ms, bytes, turns) in [(3, 10, 100..=100), (1, 10, 45..=55), (1, 9000, 100..=100)] {
+            let (outbox, taken) = (Arc::<Outbox>::default(), Arc::<Mutex<Vec<usize>>>::default());
+            let (emptied, counted) = (outbox.clone(), taken.clone());
+            tokio::spawn(async move {
+                loop {
+                    emptied.await_turn().await;
+                    counted.lock().push(emptied.take_turn().len());
+                }
+            });
+            for ids in Vec::from_iter(0..300).chunks(3) {
+                for &id in ids {
+                    Line::new(id, outbox.clone())
+                        .write_now(Write { bytes: vec![0; bytes].into(), ..Write::default() });
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(gap_ms)).await;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+            let taken = taken.lock();
+            assert!(turns.contains(&taken.len()) && taken.iter().sum::<usize>() == 300, "{taken:?}");
+        }
+    }
 
     #[test]
     fn a_small_write_overtakes_large_ones_except_those_of_its_own_conversation() {

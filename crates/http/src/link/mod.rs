@@ -22,6 +22,7 @@ pub mod edge;
 pub mod line;
 pub mod messages;
 pub mod orders;
+mod pace;
 pub mod peer;
 pub mod placement;
 pub mod relay;

@@ -31,9 +31,12 @@ pub enum Up {
 }
 
 impl Up {
-    /// Whether a client may be waiting for it. The others can go with the next that one is.
-    pub fn is_urgent(&self) -> bool {
-        !matches!(self, Up::Attach { .. } | Up::Detach(_) | Up::Order(_, Order::Keep(..) | Order::Forget(_)))
+    /// The conversation whose client may be waiting for it. If there is none, it can go with the next that has one.
+    pub fn awaited_by(&self) -> Option<ConversationId> {
+        match self {
+            Up::Attach { .. } | Up::Detach(_) | Up::Order(_, Order::Keep(..) | Order::Forget(_)) => None,
+            Up::Order(id, _) | Up::Credit(id, _) => Some(*id),
+        }
     }
 }
 

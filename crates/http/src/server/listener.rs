@@ -9,7 +9,7 @@ use futures::future::Abortable;
 use tokio::net::TcpListener;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{coop, spawn_blocking, yield_now};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::rules::Access;
@@ -33,6 +33,9 @@ const ACCEPTS_AT_ONCE: u64 = 16;
 /// A node that is so busy that this would be slower takes more at a time. Otherwise every connection in a full backlog
 /// would have been given up by its client before its turn, and the node would never gain another client.
 const ACCEPTS_PER_SECOND: f64 = 3000.0;
+/// While it has many connections that have yet to authenticate, it takes only this many more, so that a rush waits in the
+/// backlog and not in memory. It does not stop, since anybody could then keep clients out.
+const CROWDED_ACCEPTS_PER_SECOND: f64 = 1000.0;
 /// Health checks wait in the backlog too, and a load balancer cuts off all the clients of a node that does not answer them.
 const LONGEST_TURN_OF_OTHERS: Duration = Duration::from_millis(100);
 /// How long responses that are under way get to finish.
@@ -113,7 +116,12 @@ async fn accept(
         if left == 0 {
             let began = Instant::now();
             let_others_run().await;
-            left = ACCEPTS_AT_ONCE.max((began.elapsed().as_secs_f64() * ACCEPTS_PER_SECOND) as u64);
+            let mut rate = ACCEPTS_PER_SECOND;
+            if callers.is_crowded() {
+                rate = CROWDED_ACCEPTS_PER_SECOND;
+                sleep_until(began + Duration::from_secs_f64(ACCEPTS_AT_ONCE as f64 / rate)).await;
+            }
+            left = ACCEPTS_AT_ONCE.max((began.elapsed().as_secs_f64() * rate) as u64);
         }
         left -= 1;
         match listener.accept().await {

@@ -3,7 +3,7 @@
 //! A connection is *anonymous* until one of its requests has shown the secret or a valid token. Only then does
 //! it count towards `max_connections`. Anonymous connections share the file descriptors that are left over and
 //! a fixed amount of memory, and when either runs out the oldest is closed. A real client is anonymous only for
-//! its first round trips, so it is rarely the oldest.
+//! its first round trips, so it is rarely the oldest, and in a rush of them the listener waits for the earlier ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
@@ -28,6 +28,8 @@ const MAX_CONNECTION_BYTES: usize = 256 << 10;
 /// An anonymous connection that has sent more than this is closed politely, after its next response. A request
 /// of 60 KiB still fits in what remains.
 const MAX_RECEIVED_BYTES: usize = 16 << 10;
+/// About what a real client is charged by the time that it authenticates, with TLS.
+const NEWCOMER_BYTES: usize = 52 << 10;
 /// About what a queued response takes besides its body.
 const RESPONSE_BYTES: usize = 2048;
 
@@ -100,6 +102,11 @@ impl Callers {
         let caller =
             Caller { address, drain, secret, callers, id, permits, received, must_close, routing, waker };
         (Arc::new(caller), registration)
+    }
+
+    /// Whether the connections that have yet to authenticate, if they are real clients, will need half of their memory.
+    pub fn is_crowded(&self) -> bool {
+        self.anonymous.lock().entries.len() * NEWCOMER_BYTES > self.max_anonymous_bytes / 2
     }
 
     /// Closes the oldest anonymous connection, unless it was accepted within `grace`.

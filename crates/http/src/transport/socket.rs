@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use rustix::io::fcntl_dupfd_cloexec;
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -22,6 +24,8 @@ use crate::transport::callers::Caller;
 
 /// The backlog has room for all the clients of a node that has just failed. The kernel caps it at `somaxconn`.
 const BACKLOG: i32 = 32_768;
+/// The kernel keeps 8 bytes for every descriptor below the listener's.
+const HIGHEST_DESCRIPTOR: u64 = 1 << 18;
 /// An anonymous connection is read this much at a time. Hyper reads a body ahead of whoever handles it, and the caller
 /// would be closed for the memory that longer reads take while its credentials are being checked.
 const ANONYMOUS_READ_BYTES: usize = 4096;
@@ -29,6 +33,10 @@ const ANONYMOUS_READ_BYTES: usize = 4096;
 /// Binds the listener. Accepted sockets inherit its options.
 pub fn listen(address: SocketAddr, lease: Duration) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    // Linux closes a killed process's files from the highest down. If the listener went last, the clients that were cut off
+    // first would fill its backlog again, and wait a second for an answer that never comes.
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(HIGHEST_DESCRIPTOR);
+    let socket = Socket::from(fcntl_dupfd_cloexec(socket, (limit - limit / 64) as i32)?);
     socket.set_reuse_address(true)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_nonblocking(true)?;
@@ -199,4 +207,13 @@ impl Tls {
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(Tls(Arc::new(config).into()))
     }
+}
+
+#[tokio::test]
+async fn the_listener_has_a_higher_descriptor_than_its_connections() {
+    use std::os::fd::AsRawFd;
+
+    let listener = listen(([127, 0, 0, 1], 0).into(), Duration::from_secs(60)).unwrap();
+    let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    assert!(listener.accept().await.unwrap().0.as_raw_fd() < listener.as_raw_fd());
 }

@@ -107,9 +107,10 @@ async fn close(mut transport: impl Transport) -> io::Result<()> {
     transport.shutdown().await?;
     let socket = transport.socket();
     // It reads beneath the transport, which would charge an anonymous caller for bytes that take no memory.
+    let read = || socket.stream().try_read(&mut [0; 32 << 10]);
     let discard = async {
         while socket.stream().readable().await.is_ok() {
-            match socket.stream().try_read(&mut [0; 32 << 10]) {
+            match read() {
                 Ok(0) => break,
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => break,
                 _ => tokio::task::yield_now().await,
