@@ -42,18 +42,27 @@ impl Filter {
 
     /// Some columns, each with the only texts that a row can have there and not be rejected.
     pub fn lists(&self) -> impl Iterator<Item = (Slot, impl Iterator<Item = &[u8]>)> {
-        let all = &self.conjunction;
-        let conjuncts = if all.op == Op::And { &all.arguments } else { std::slice::from_ref(all) };
-        conjuncts.iter().filter_map(|it| {
-            let Op::Member(_, list) = it.op else { return None };
-            let (slot, KeyForm::Verbatim) = it.arguments[0].key_column()? else { return None };
-            Some((slot, self.params.all()[list].iter().filter_map(|key| key.cells().next()?)))
-        })
+        self.conjunction.lists(&self.params)
     }
 
     /// A row on which the filter raises an error is not rejected, since only the reader knows whether that matters.
     pub fn rejects(&self, row: &Row, charge: &dyn Fn(usize)) -> bool {
         passes(&[&self.conjunction], (row, &self.reads), &self.params, &NoSubqueries(charge)) == Ok(false)
+    }
+}
+
+impl Expr {
+    /// Some columns, each with the only texts that a row can have there if the condition is to be true of it, or to fail on it.
+    pub fn lists<'a>(
+        &'a self,
+        params: &'a Params,
+    ) -> impl Iterator<Item = (Slot, impl Iterator<Item = &'a [u8]>)> {
+        let conjuncts = if self.op == Op::And { &self.arguments } else { std::slice::from_ref(self) };
+        conjuncts.iter().filter_map(|it| {
+            let Op::Member(_, list) = it.op else { return None };
+            let (slot, KeyForm::Verbatim) = it.arguments[0].key_column()? else { return None };
+            Some((slot, params.all()[list].iter().filter_map(|key| key.cells().next()?)))
+        })
     }
 }
 

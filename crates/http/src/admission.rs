@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use hyper::StatusCode;
 use sv_model::{Position, Witness};
-use sv_query::Shape;
-use sv_serve::{Chunk, FirstSync, Handle, Received, Refusal, Resumption, Seal, Serve, Subscription, admit};
+use sv_serve::{Asked, Chunk, FirstSync, Handle, Received, Refusal, Resumption, Seal, Serve, Subscription};
 use tokio::time::{Instant, sleep};
 
 use crate::access::crossing::{Crossings, check_outside};
@@ -41,6 +40,7 @@ pub struct Admission {
 pub struct NodeMemory {
     pub offset_ages: OffsetAges,
     pub quotas: Quotas,
+    pub began: Instant,
     terms: Terms,
     crossings: Crossings,
     pages: Arc<PageMemory>,
@@ -51,7 +51,7 @@ impl NodeMemory {
         let offset_ages = OffsetAges::open(config.offset_ages_file.clone());
         let pages = PageMemory::new(config.first_sync_bytes, config.page_bytes);
         let (quotas, terms, crossings) = (Quotas::new(), Terms::default(), Crossings::default());
-        Arc::new(NodeMemory { offset_ages, quotas, terms, crossings, pages })
+        Arc::new(NodeMemory { offset_ages, quotas, began: Instant::now(), terms, crossings, pages })
     }
 }
 
@@ -162,23 +162,25 @@ impl Admission {
     }
 
     /// A filter in which the client compares the time goes on reading at every tick, so its user pays for as long as it lasts.
-    async fn charge_time_filter(&self, shape: &Shape, grant: &Grant) -> Result<(), Problem> {
-        match self.serve.subscribe(shape).await {
-            Ok(it) if it.plan().has_clients_time() => {
-                _ = grant.time_filter.set(grant.user.hold_time_filter(&it)?)
-            }
+    /// Returns whether the shape is live.
+    async fn charge_time_filter(&self, asked: &Asked<'_>, grant: &Grant) -> Result<bool, Problem> {
+        let subscription = match asked.look_up().await {
+            Ok(subscription) => subscription,
             Err(refusal @ Refusal::Unavailable(_)) => return Err(refusal.into()),
             // Admission gives any other refusal, in the form that the client's place calls for.
-            _ => {}
+            Err(_) => return Ok(false),
+        };
+        if subscription.plan().has_clients_time() {
+            _ = grant.time_filter.set(grant.user.hold_time_filter(&subscription)?);
         }
-        Ok(())
+        Ok(subscription.is_live())
     }
 
     /// Holds a request to its user's budget for reading the source. A page is read under the meter that this
     /// returns. A request for changes may wait for hours, so the views that it needs are loaded here beforehand.
     pub async fn meter(
         &self,
-        shape: &Shape,
+        asked: &Asked<'_>,
         offset: Offset,
         grant: &Grant,
     ) -> Result<Option<Arc<Meter>>, Problem> {
@@ -187,11 +189,11 @@ impl Admission {
             Some(id) if is_page => Some(Arc::new(user.begin_metered_read(id).await?)),
             _ => None,
         };
-        if grant.metered.is_some() || !shape.relations.is_empty() {
-            self.charge_time_filter(shape, grant).await?;
-        }
-        let Some(id) =
-            grant.metered.filter(|id| matches!(offset, Offset::Through(_)) && !user.has_hydrated(*id))
+        let is_clients = grant.metered.is_some() || !asked.shape.relations.is_empty();
+        let is_live = is_clients && self.charge_time_filter(asked, grant).await?;
+        let Some(id) = grant
+            .metered
+            .filter(|id| matches!(offset, Offset::Through(_)) && !is_live && !user.has_hydrated(*id))
         else {
             return Ok(meter);
         };
@@ -202,7 +204,7 @@ impl Admission {
             // A budget that is spent stops only what would have to be read.
             Err(spent) => {
                 let is_live = |subscription: Subscription, _| ready(Ok(subscription.is_live()));
-                let is_free = matches!(admit(&self.serve, shape, &client, is_live).await, Ok(true));
+                let is_free = matches!(asked.admit(&client, is_live).await, Ok(true));
                 return is_free.then_some(None).ok_or(spent);
             }
         };
@@ -212,7 +214,7 @@ impl Admission {
                 subscription.hydrate().await
             })
         };
-        match admit(&self.serve, shape, &client, hydrate).await.map_err(|rejection| rejection.refusal) {
+        match asked.admit(&client, hydrate).await.map_err(|rejection| rejection.refusal) {
             // Admission orders a refetch itself, along with the next handle.
             Ok(()) | Err(Refusal::Refetch(_)) => Ok(None),
             Err(refusal) => Err(refusal.into()),

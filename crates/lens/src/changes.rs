@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use sv_engine::{Candidate, Event, Operation};
 use sv_limits::{Account, Charged, Class};
-use sv_model::{Cursor, Edge, Group, Row, SortKey, planted};
+use sv_model::{Edge, Group, Row, SortKey, planted};
 use sv_query::ReplicaMode;
 
 use crate::fit::{Home, Lens, groups_in};
 use crate::related::Related;
 use crate::scan::WORK_PER_STEP;
-use crate::source::{GivesUp, Source};
+use crate::source::{Commons, GivesUp, Source};
 use crate::window::{Packed, Step, Window, Written};
 
 /// The work of moving one row in a window and making its event, in the engine's units.
@@ -22,8 +22,10 @@ const WINDOW_ROW_WORK: usize = 32;
 /// What one reader of a window remembers from a transaction to the next. It may be forgotten at any time, and is then read
 /// again when a row next passes the filter.
 pub struct Memory {
-    account: Account,
+    commons: Arc<dyn Commons>,
     needs_deleted_rows: bool,
+    /// Whether entering rows have ever pushed out all that it remembered of its window.
+    is_moving: bool,
     window: Option<Arc<Charged<Packed>>>,
     /// A lens with relations must read this again before it goes on at all. See [`Lens::due`].
     pub(crate) related: Option<Box<Related>>,
@@ -31,13 +33,13 @@ pub struct Memory {
 
 impl Memory {
     /// Unless the reader `needs_deleted_rows`, a delete's row may have only the columns that its message needs.
-    pub fn new(account: &Account, needs_deleted_rows: bool) -> Memory {
-        Memory { account: account.clone(), needs_deleted_rows, window: None, related: None }
+    pub fn new(commons: Arc<dyn Commons>, needs_deleted_rows: bool) -> Memory {
+        Memory { commons, needs_deleted_rows, is_moving: false, window: None, related: None }
     }
 
     /// Another for the same reader, which has been forgotten.
     pub fn blank(&self) -> Memory {
-        Memory::new(&self.account, self.needs_deleted_rows)
+        Memory { is_moving: self.is_moving, ..Memory::new(self.commons.clone(), self.needs_deleted_rows) }
     }
 
     /// Takes what it remembers, and leaves it forgotten.
@@ -46,18 +48,25 @@ impl Memory {
     }
 
     pub(crate) fn account(&self) -> &Account {
-        &self.account
+        self.commons.account()
     }
 
     pub(crate) fn forget_window(&mut self) {
         self.window = None;
     }
 
-    pub(crate) fn keep(&mut self, window: Window, lens: &Lens) {
+    pub(crate) fn keep(&mut self, window: Window<'_>, lens: &Lens) {
+        self.replace(self.pack(&window, lens));
+    }
+
+    fn pack(&self, window: &Window<'_>, lens: &Lens) -> Packed {
         let is_whole = self.needs_deleted_rows || lens.plan.replica == ReplicaMode::Full;
-        let packed = window.pack(lens.limit(), (!is_whole).then(|| lens.slots_of_deletes()).as_deref());
+        window.pack((lens.limit(), self.is_moving), (!is_whole).then(|| lens.slots_of_deletes()).as_deref())
+    }
+
+    fn replace(&mut self, packed: Packed) {
         self.window = None;
-        self.window = Charged::new(&self.account, Class::Work, packed).ok().map(Arc::new);
+        self.window = Charged::new(self.account(), Class::Work, packed).ok().map(Arc::new);
     }
 }
 
@@ -191,11 +200,17 @@ impl Lens {
         match self.home {
             _ if passed.is_empty() => Ok(None),
             Home::Window => self.move_window(memory, passed, supplies, out),
-            Home::OwnKey | Home::AsInScope => Ok(self.forward(passed, supplies, out)),
+            Home::OwnKey | Home::AsInScope => Ok(self.forward(&*memory.commons, passed, supplies, out)),
         }
     }
 
-    fn forward(&self, passed: &[Passed<'_>], supplies: &Supplies, out: &mut Vec<Event>) -> Option<Need> {
+    fn forward(
+        &self,
+        commons: &dyn Commons,
+        passed: &[Passed<'_>],
+        supplies: &Supplies,
+        out: &mut Vec<Event>,
+    ) -> Option<Need> {
         let first = out.len();
         for (index, &Passed { of_scope, operation, rows: [before, after] }) in passed.iter().enumerate() {
             let theirs = &of_scope.candidate;
@@ -215,11 +230,7 @@ impl Lens {
             let shares_encoding = self.plan.format == self.scope.format && self.plan.aggregate.is_none();
             out.push(match shares_encoding && group == theirs.group {
                 true => Event::of_row(operation, theirs),
-                false => {
-                    let at = Cursor { group, ..theirs.cursor() };
-                    let own = Candidate::changed(at, theirs.xid, theirs.before.clone(), theirs.after.clone());
-                    Event::of_row(operation, &Arc::new(own))
-                }
+                false => Event::of_row(operation, &commons.copy(theirs, &self.plan, group)),
             });
         }
         out[first..].sort_by(|one, other| {
@@ -247,14 +258,22 @@ impl Lens {
             read.into_iter().for_each(|window| memory.keep(window, self));
             return Ok(None);
         }
-        let window = read.or_else(|| memory.window.as_ref().map(|packed| packed.unpack()));
+        let mut window =
+            read.or_else(|| memory.window.as_ref().map(|it| it.unpack())).expect("it has a fence");
         let Candidate { position, xid, .. } = *passed[0].of_scope.candidate;
         let (transaction, next) = (((position, xid), &written[..]), supplies.next_rows.as_deref());
-        match self.step(window.expect("it has a fence"), transaction, next, out)? {
-            Step::NeedsRows => return Ok(Some(Need::Window)),
+        let packed = match self.step(&mut window, transaction, next, (&*memory.commons, out))? {
+            Step::NeedsRows => {
+                memory.is_moving = true;
+                return Ok(Some(Need::Window));
+            }
             Step::NeedsNext(edge, count) => return Ok(Some(Need::NextRows(edge, count))),
-            Step::Done(Some(window)) => memory.keep(window, self),
-            Step::Done(None) => memory.window = None,
+            Step::Done(has_fence) => has_fence.then(|| memory.pack(&window, self)),
+        };
+        drop(window);
+        match packed {
+            Some(packed) => memory.replace(packed),
+            None => (memory.window, memory.is_moving) = (None, true),
         }
         Ok(None)
     }
@@ -266,7 +285,7 @@ impl Lens {
         passed: &[Passed<'e>],
     ) -> Result<Vec<Written<'e>>, GivesUp> {
         let mut written = Vec::new();
-        for Passed { rows, .. } in passed {
+        for Passed { rows, of_scope, .. } in passed {
             let [before, after] =
                 rows.map(|row| row.map(|row| Ok((self.order().key(row)?, row))).transpose());
             let sides = [before, after].map(|side: Result<_, GivesUp>| {
@@ -274,7 +293,7 @@ impl Lens {
             });
             let [before, after] = sides;
             let sides = [before?, after?];
-            written.extend(sides.iter().any(Option::is_some).then_some(Written(sides)));
+            written.extend(sides.iter().any(Option::is_some).then_some(Written(sides, &of_scope.candidate)));
         }
         Ok(written)
     }

@@ -12,38 +12,53 @@ use crate::changes::Memory;
 use crate::fit::Lens;
 use crate::source::Source;
 
-/// Each row as the result had it before a transaction and has it after, with the group under which it is sent.
+/// By primary key.
 #[derive(Default)]
-pub(crate) struct Difference(BTreeMap<Key, [Option<(Group, Row)>; 2]>);
+pub(crate) struct Difference(BTreeMap<Key, Change>);
+
+#[derive(Default)]
+struct Change {
+    /// The row as the result had it before a transaction and has it after, with the group under which it is sent.
+    sides: [Option<(Group, Row)>; 2],
+    /// One with those rows, which other queries send too.
+    shared: Option<Arc<Candidate>>,
+}
 
 pub(crate) const BEFORE: usize = 0;
 pub(crate) const AFTER: usize = 1;
 
 impl Difference {
     pub fn set(&mut self, side: usize, Cursor { group, primary_key, .. }: Cursor, row: Row) {
-        self.0.entry(primary_key).or_default()[side] = Some((group, row));
+        self.0.entry(primary_key).or_default().sides[side] = Some((group, row));
     }
 
     /// Notes that a row is not in the result afterwards. Unless the transaction has written it, it was there before.
     pub fn push_out(&mut self, Cursor { group, primary_key, .. }: Cursor, row: Row) {
         self.0
             .entry(primary_key)
-            .and_modify(|sides| sides[AFTER] = None)
-            .or_insert([Some((group, row)), None]);
+            .and_modify(|change| change.sides[AFTER] = None)
+            .or_insert(Change { sides: [Some((group, row)), None], shared: None });
+    }
+
+    /// Has a row that the transaction wrote sent as this candidate.
+    pub fn share(&mut self, candidate: Arc<Candidate>) {
+        if let Some(change) = self.0.get_mut(&candidate.primary_key) {
+            change.shared = Some(candidate);
+        }
     }
 
     /// Adds the events, in the order of the stream.
     pub fn write(self, lens: &Lens, (position, xid): (Position, Xid), out: &mut Vec<Event>) {
         let first = out.len();
-        for (primary_key, [before, after]) in self.0 {
+        for (primary_key, Change { sides: [before, after], shared }) in self.0 {
             let Some(group) = after.as_ref().or(before.as_ref()).map(|(group, _)| group.clone()) else {
                 continue;
             };
             let [before, after] = [before, after].map(|side| side.map(|(_, row)| row));
             if let Some(operation) = lens.operation(before.as_ref(), after.as_ref()) {
-                let candidate =
-                    Candidate::changed(Cursor { position, group, primary_key }, xid, before, after);
-                out.push(Event::of_row(operation, &Arc::new(candidate)));
+                let own =
+                    || Candidate::changed(Cursor { position, group, primary_key }, xid, before, after).into();
+                out.push(Event::of_row(operation, &shared.unwrap_or_else(own)));
             }
         }
         out[first..].sort_by(|one, other| one.candidate.group.cmp(&other.candidate.group));

@@ -19,6 +19,7 @@
 mod changes;
 mod difference;
 mod fit;
+mod guard;
 mod opening;
 mod related;
 mod scan;
@@ -27,5 +28,6 @@ mod window;
 
 pub use changes::{Advanced, Memory};
 pub use fit::Lens;
+pub use guard::{Guard, Version};
 pub use opening::Opened;
-pub use source::{GivesUp, Source, Watch};
+pub use source::{Commons, GivesUp, Source, Watch};

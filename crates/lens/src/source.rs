@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use sv_limits::Fuel;
+use sv_engine::Candidate;
+use sv_limits::{Account, Fuel};
 use sv_model::{Cursor, EvalError, Group, Page, Position, Row, Want};
-use sv_query::Filter;
+use sv_query::{Filter, Plan};
 
 /// The query must go on as a subscription of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,14 @@ impl From<EvalError> for GivesUp {
     fn from(_: EvalError) -> GivesUp {
         GivesUp::RowFails
     }
+}
+
+/// What all the lenses of a worker share.
+pub trait Commons: Send + Sync {
+    fn account(&self) -> &Account;
+
+    /// A scope's change as a query sends it. All the queries of one format should get the same copy, so that it is encoded once.
+    fn copy(&self, of_scope: &Arc<Candidate>, plan: &Plan, group: Group) -> Arc<Candidate>;
 }
 
 /// One scope's views, and the store. Every answer is exact at the position that is asked for.

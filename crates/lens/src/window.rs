@@ -4,27 +4,49 @@
 //! to know only how many rows it has, and which are the last few, since those are pushed out when others enter. If too few
 //! are left, the rows that follow the fence are read.
 
+use std::borrow::Cow;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use sv_engine::Event;
+use smallvec::SmallVec;
+use sv_engine::{Candidate, Event};
 use sv_limits::Weigh;
 use sv_model::{Cells, Edge, Order, Position, Row, Slot, SortKey, Xid, planted};
 
 use crate::difference::{AFTER, BEFORE, Difference};
-use crate::fit::Lens;
-use crate::source::GivesUp;
+use crate::fit::{Lens, window_group};
+use crate::source::{Commons, GivesUp};
 
 /// A window remembers this many of its last rows, or a quarter of them if that is more. When entering rows have pushed
 /// those out, it reads all its rows again.
-const LAST_ROWS: usize = 16;
+const LAST_ROWS: usize = 8;
+/// From then on it remembers this many. A list of the newest rows gains one with most changes, and then never reads again.
+const LAST_ROWS_IF_MOVING: usize = 64;
 
 /// A window while a transaction is applied to it.
-pub(crate) struct Window {
+pub(crate) struct Window<'r> {
     /// How many of its rows come before `last`.
     earlier: usize,
-    /// In the window's order. They may lack the columns that a delete does not send.
-    last: Vec<Row>,
+    /// In the window's order.
+    last: SmallVec<[Kept<'r>; LAST_ROWS_IF_MOVING + 4]>,
     /// The key of the last row. It is `None` if the window has every row that passes its filter.
     fence: Option<SortKey>,
+}
+
+#[derive(Clone, Copy)]
+enum Kept<'r> {
+    Whole(&'r Row),
+    /// An encoded row that may lack the columns which a delete does not send.
+    Packed(&'r [u8]),
+}
+
+impl<'r> Kept<'r> {
+    fn row(self) -> Cow<'r, Row> {
+        match self {
+            Kept::Whole(row) => Cow::Borrowed(row),
+            Kept::Packed(row) => Cow::Owned(Row::from_encoded(Bytes::copy_from_slice(row))),
+        }
+    }
 }
 
 /// The same between transactions, in a fraction of the memory.
@@ -45,66 +67,72 @@ impl Weigh for Packed {
 }
 
 impl Packed {
-    pub fn unpack(&self) -> Window {
-        let last = Cells::of(&self.last).flatten().map(|row| Row::from_encoded(self.last.slice_ref(row)));
-        Window { earlier: self.earlier, last: last.collect(), fence: self.fence.clone() }
+    pub fn unpack(&self) -> Window<'_> {
+        let last = Cells::of(&self.last).flatten().map(Kept::Packed).collect();
+        Window { earlier: self.earlier, last, fence: self.fence.clone() }
     }
 }
 
-/// A row that a transaction has written, in each version that passes the filter and was not beyond the fence.
-pub(crate) struct Written<'e>(pub [Option<(SortKey, &'e Row)>; 2]);
+/// A row that a transaction has written, in each version that passes the filter and was not beyond the fence, and its
+/// change as the scope has it.
+pub(crate) struct Written<'e>(pub [Option<(SortKey, &'e Row)>; 2], pub &'e Arc<Candidate>);
 
 pub(crate) enum Step {
-    /// The window is `None` if its new fence is not known.
-    Done(Option<Window>),
+    /// It says whether the window's new fence is known.
+    Done(bool),
     /// It needs all the rows that it had before the transaction.
     NeedsRows,
     /// It needs so many of the rows that follow an edge after the transaction.
     NeedsNext(Edge, usize),
 }
 
-impl Window {
+impl Window<'_> {
     pub fn fence(&self) -> Option<&SortKey> {
         self.fence.as_ref()
     }
 
     /// Keeps only `slots` of each row, or all if that is `None`. One that is not full needs only its count.
-    pub fn pack(mut self, limit: usize, slots: Option<&[Slot]>) -> Packed {
-        let kept = if self.earlier + self.last.len() < limit { 0 } else { LAST_ROWS.max(limit / 4) };
-        let earlier = self.earlier + self.last.drain(..self.last.len().saturating_sub(kept)).count();
-        // Most were cut down when the window was last packed, and have no cell beyond those.
-        let is_whole = |row: &&mut Row| slots.is_some_and(|slots| has_others(row, slots));
-        self.last.iter_mut().filter(is_whole).for_each(|row| *row = row.keep(slots.unwrap_or_default()));
-        let last = Row::new(self.last.iter().map(|row| Some(row.encoded()))).into_encoded();
-        Packed { earlier, last, fence: self.fence }
+    pub fn pack(&self, (limit, is_moving): (usize, bool), slots: Option<&[Slot]>) -> Packed {
+        let most = if is_moving { LAST_ROWS_IF_MOVING } else { LAST_ROWS }.max(limit / 4);
+        let dropped =
+            self.last.len().saturating_sub(if self.earlier + self.last.len() < limit { 0 } else { most });
+        let kept = &self.last[dropped..];
+        let whole = kept.iter().filter_map(|row| if let Kept::Whole(row) = row { Some(*row) } else { None });
+        let cut = SmallVec::<[Row; 2]>::from_iter(
+            whole.map(|row| slots.map_or_else(|| row.clone(), |it| row.keep(it))),
+        );
+        let mut cut = cut.iter().map(Row::encoded);
+        let last = Row::new(
+            kept.iter().map(|row| if let Kept::Packed(row) = row { Some(*row) } else { cut.next() }),
+        );
+        Packed { earlier: self.earlier + dropped, last: last.into_encoded(), fence: self.fence.clone() }
     }
 
     /// Where a key is or belongs among the last rows. It is `None` if it belongs among the earlier ones.
-    fn search(&self, order: &Order, boundary: &Boundary, key: &SortKey) -> Option<Result<usize, usize>> {
-        let compare = |row: &Row| order.key(row).expect("it has had a key before").cmp(key);
-        boundary.is_passed_by(key).then(|| self.last.binary_search_by(compare))
-    }
-}
-
-fn has_others(row: &Row, slots: &[Slot]) -> bool {
-    (0..).zip(row.cells()).any(|(slot, cell)| cell.is_some() && !slots.contains(&slot))
-}
-
-/// Where a window's last rows begin.
-enum Boundary {
-    Start,
-    At(SortKey),
-    End,
-}
-
-impl Boundary {
-    fn is_passed_by(&self, key: &SortKey) -> bool {
-        match self {
-            Boundary::Start => true,
-            Boundary::At(first) => key >= first,
-            Boundary::End => false,
+    fn search(
+        &self,
+        order: &Order,
+        Boundary { first, has_all }: &Boundary,
+        key: &SortKey,
+    ) -> Option<Result<usize, usize>> {
+        let compare = |row: &Kept<'_>| order.key(&row.row()).expect("it has had a key before").cmp(key);
+        match first {
+            Some(first) if key >= first => Some(self.last.binary_search_by(compare)),
+            // It comes before every row that was packed.
+            _ if *has_all => {
+                let new = self.last.iter().take_while(|row| matches!(row, Kept::Whole(_))).count();
+                Some(self.last[..new].binary_search_by(compare))
+            }
+            _ => None,
         }
     }
+}
+
+/// Where a window's last rows began before a transaction.
+struct Boundary {
+    first: Option<SortKey>,
+    /// Whether there were no earlier ones.
+    has_all: bool,
 }
 
 impl Lens {
@@ -113,30 +141,28 @@ impl Lens {
     }
 
     /// The window that has just these rows.
-    pub(crate) fn window_of(&self, rows: &[Row]) -> Result<Window, GivesUp> {
+    pub(crate) fn window_of<'r>(&self, rows: &'r [Row]) -> Result<Window<'r>, GivesUp> {
         let fence = rows.get(self.limit() - 1).map(|row| self.order().key(row)).transpose()?;
-        Ok(Window { earlier: 0, last: rows.to_vec(), fence })
+        Ok(Window { earlier: 0, last: rows.iter().map(Kept::Whole).collect(), fence })
     }
 
     /// Applies a transaction's rows, and adds its events if it is done. `next` answers an earlier [`Step::NeedsNext`].
-    pub(crate) fn step(
+    /// Otherwise the window is of no more use.
+    pub(crate) fn step<'r>(
         &self,
-        mut window: Window,
-        (transaction, written): ((Position, Xid), &[Written<'_>]),
-        next: Option<&[Row]>,
-        out: &mut Vec<Event>,
+        window: &mut Window<'r>,
+        (transaction, written): ((Position, Xid), &[Written<'r>]),
+        next: Option<&'r [Row]>,
+        (commons, out): (&dyn Commons, &mut Vec<Event>),
     ) -> Result<Step, GivesUp> {
         let (order, limit, at) = (self.order(), self.limit(), transaction.0);
-        let (fence_row, mut difference) = (window.last.last().cloned(), Difference::default());
-        let boundary = match window.last.first() {
-            _ if window.earlier == 0 => Boundary::Start,
-            Some(first) => Boundary::At(order.key(first)?),
-            None => Boundary::End,
-        };
+        let (fence_row, mut difference) = (window.last.last().copied(), Difference::default());
+        let first = window.last.first().map(|first| order.key(&first.row())).transpose()?;
+        let boundary = Boundary { first, has_all: window.earlier == 0 };
         // All removals come first, since one row may take the key that another has just given up.
         for (key, row) in written.iter().filter_map(|it| it.0[BEFORE].as_ref()) {
             match window.search(order, &boundary, key) {
-                Some(Ok(place)) => drop(window.last.remove(place)),
+                Some(Ok(place)) => _ = window.last.remove(place),
                 None if window.earlier > 0 => window.earlier -= 1,
                 _ => return Err(GivesUp::Inconsistent),
             }
@@ -144,7 +170,7 @@ impl Lens {
         }
         for (key, row) in written.iter().filter_map(|it| it.0[AFTER].as_ref()) {
             match window.search(order, &boundary, key) {
-                Some(Err(place)) => window.last.insert(place, (*row).clone()),
+                Some(Err(place)) => window.last.insert(place, Kept::Whole(row)),
                 None => window.earlier += 1,
                 Some(Ok(_)) => return Err(GivesUp::Inconsistent),
             }
@@ -154,21 +180,25 @@ impl Lens {
         let mut is_full = window.fence.is_some() || count > limit;
         if count > limit {
             let Some(kept) = limit.checked_sub(window.earlier) else { return Ok(Step::NeedsRows) };
-            window.last.drain(kept..).for_each(|row| difference.push_out(self.window_cursor(at, &row), row));
+            let pushed_out = window.last.drain(kept..).map(|row| row.row().into_owned());
+            pushed_out.for_each(|row| difference.push_out(self.window_cursor(at, &row), row));
         } else if count < limit && is_full && !planted!("lens-window-not-refilled") {
             let Some(next) = next else {
-                let row = fence_row.expect("a full window knows its last row").keep(&order.slots());
+                let row = fence_row.expect("a full window knows its last row").row().keep(&order.slots());
                 return Ok(Step::NeedsNext(
                     Edge { row, columns: order.columns.len(), is_after: true },
                     limit - count,
                 ));
             };
             next.iter().for_each(|row| difference.set(AFTER, self.window_cursor(at, row), row.clone()));
-            window.last.extend_from_slice(next);
+            window.last.extend(next.iter().map(Kept::Whole));
             is_full = count + next.len() == limit;
         }
+        for Written(_, of_scope) in written {
+            difference.share(commons.copy(of_scope, &self.plan, window_group()));
+        }
         difference.write(self, transaction, out);
-        window.fence = window.last.last().filter(|_| is_full).map(|row| order.key(row)).transpose()?;
-        Ok(Step::Done(Some(window).filter(|window| window.fence.is_some() == is_full)))
+        window.fence = window.last.last().filter(|_| is_full).map(|row| order.key(&row.row())).transpose()?;
+        Ok(Step::Done(window.fence.is_some() == is_full))
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use sv_expr::{Filter, NoSubqueries, Op};
-use sv_model::Row;
+use sv_model::{Row, Slot};
 
 use crate::narrowing::{among, conjuncts};
 use crate::{Charge, EvalError, Params, Plan, Select, Shape, estimates};
@@ -69,6 +69,14 @@ impl Plan {
     ) -> Result<bool, EvalError> {
         let views = NoSubqueries(&|taken| steps.update(|steps| steps + taken));
         self.outer().passes_narrowing(row, params, &views)
+    }
+
+    /// [`Expr::lists`](sv_expr::Expr::lists) of the client's filter.
+    pub fn narrowing_lists<'a>(
+        &'a self,
+        params: &'a Params,
+    ) -> impl Iterator<Item = (Slot, impl Iterator<Item = &'a [u8]>)> {
+        among(conjuncts(&self.outer().varying)).into_iter().flat_map(|filter| filter.lists(params))
     }
 
     /// [`Select::narrowing_filter`] for a read of the scope's groups, in place of its own.

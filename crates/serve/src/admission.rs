@@ -5,6 +5,7 @@ use sv_engine::Identity;
 use sv_model::{Incarnation, Position, SourceHistory, TableId};
 use sv_query::{QueryError, Shape};
 
+use crate::asked::Asked;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::subscription::Subscription;
@@ -186,64 +187,80 @@ impl From<Refusal> for Rejection {
     }
 }
 
-/// Finds the client's subscription and the handle under which it may continue, and has `respond` answer
-/// from them. For its clients, a subscription ends with the source's incarnation. If that happens while `respond`
-/// waits, the client is admitted again, since it usually needs nothing but a new handle.
+/// [`Asked::admit`], for a shape that has not been looked up.
 pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
     serve: &Serve,
     shape: &Shape,
     client: &Resumption,
     respond: impl Fn(Subscription, Handle) -> Response,
 ) -> Result<T, Rejection> {
-    // The rare paths are boxed, because an idle long poll keeps this future in memory.
-    let (mut detour, mut has_moved_back) = (None::<Box<Detour>>, false);
-    let mut diverted = None::<Box<(Subscription, Handle)>>;
-    let refusal = loop {
-        let (subscription, handle) = match diverted.take() {
-            Some(admitted) => *admitted,
-            None => match Box::pin(judge(serve, shape, client, detour.as_deref())).await {
-                Ok(admitted) => admitted,
-                Err(refusal) => break refusal,
-            },
-        };
-        let incarnation = subscription.incarnation();
-        let is_new = client.received == Received::Nothing;
-        let is_moved = !has_moved_back && client.handle.is_some_and(|given| given.paths != handle.paths);
-        let tried = subscription.clone();
-        match respond(subscription, handle).await {
-            Ok(response) => return Ok(response),
-            Err(refusal @ Refusal::Invalid(_)) if is_new && tried.has_unreadable_group() => {
-                let detour = detour.get_or_insert_with(|| Detour { refusal, unreadable: Vec::new() }.into());
-                detour.unreadable.push(tried.paths());
-            }
-            // The best paths were usable when this node tried them. The client can still go on where it was.
-            Err(Refusal::Invalid(_) | Refusal::Refetch("unreadable"))
-                if !is_new && is_moved && tried.has_unreadable_group() =>
-            {
-                has_moved_back = true
-            }
-            // A 400 would stop it for good, with the rows that it has.
-            Err(refusal @ Refusal::Invalid(_))
-                if let Some(position) = client.received.position()
-                    && tried.has_unreadable_group() =>
-            {
-                match Box::pin(Detour { refusal, unreadable: vec![tried.paths()] }.find(serve, shape)).await {
-                    // A node that has the rows in memory may move it to these paths again after every refetch.
-                    Ok(other) if !has_moved_back && can_go_on(&other, handle, position) => {
-                        let handle = handle.renewed(handle.incarnation, other.paths(), client.expired_handle);
-                        (diverted, has_moved_back) = (Some((other, handle).into()), true);
-                    }
-                    Ok(other) => return Err(refetch_on(&other, client, Refusal::Refetch("unreadable"))),
+    Asked::new(serve, shape).admit(client, respond).await
+}
+
+impl Asked<'_> {
+    /// Finds the client's subscription and the handle under which it may continue, and has `respond` answer
+    /// from them. For its clients, a subscription ends with the source's incarnation. If that happens while `respond`
+    /// waits, the client is admitted again, since it usually needs nothing but a new handle.
+    pub async fn admit<T, Response: Future<Output = Result<T, Refusal>>>(
+        &self,
+        client: &Resumption,
+        respond: impl Fn(Subscription, Handle) -> Response,
+    ) -> Result<T, Rejection> {
+        let Asked { serve, shape, .. } = *self;
+        // The rare paths are boxed, because an idle long poll keeps this future in memory.
+        let (mut detour, mut has_moved_back) = (None::<Box<Detour>>, false);
+        let mut diverted = None::<Box<(Subscription, Handle)>>;
+        let refusal = loop {
+            let (subscription, handle) = match diverted.take() {
+                Some(admitted) => *admitted,
+                None => match Box::pin(judge(self, client, detour.as_deref())).await {
+                    Ok(admitted) => admitted,
                     Err(refusal) => break refusal,
+                },
+            };
+            let incarnation = subscription.incarnation();
+            let is_new = client.received == Received::Nothing;
+            let is_moved = !has_moved_back && client.handle.is_some_and(|given| given.paths != handle.paths);
+            let tried = subscription.clone();
+            match respond(subscription, handle).await {
+                Ok(response) => return Ok(response),
+                Err(refusal @ Refusal::Invalid(_)) if is_new && tried.has_unreadable_group() => {
+                    let detour =
+                        detour.get_or_insert_with(|| Detour { refusal, unreadable: Vec::new() }.into());
+                    detour.unreadable.push(tried.paths());
                 }
+                // The best paths were usable when this node tried them. The client can still go on where it was.
+                Err(Refusal::Invalid(_) | Refusal::Refetch("unreadable"))
+                    if !is_new && is_moved && tried.has_unreadable_group() =>
+                {
+                    has_moved_back = true
+                }
+                // A 400 would stop it for good, with the rows that it has.
+                Err(refusal @ Refusal::Invalid(_))
+                    if let Some(position) = client.received.position()
+                        && tried.has_unreadable_group() =>
+                {
+                    match Box::pin(Detour { refusal, unreadable: vec![tried.paths()] }.find(serve, shape))
+                        .await
+                    {
+                        // A node that has the rows in memory may move it to these paths again after every refetch.
+                        Ok(other) if !has_moved_back && can_go_on(&other, handle, position) => {
+                            let handle =
+                                handle.renewed(handle.incarnation, other.paths(), client.expired_handle);
+                            (diverted, has_moved_back) = (Some((other, handle).into()), true);
+                        }
+                        Ok(other) => return Err(refetch_on(&other, client, Refusal::Refetch("unreadable"))),
+                        Err(refusal) => break refusal,
+                    }
+                }
+                Err(Refusal::Unavailable(_)) if incarnation != serve.catalog().lineage.current() => {}
+                Err(refusal) => break refusal,
             }
-            Err(Refusal::Unavailable(_)) if incarnation != serve.catalog().lineage.current() => {}
-            Err(refusal) => break refusal,
+        };
+        match refusal {
+            Refusal::Refetch(_) => Err(Box::pin(with_next_handle(serve, shape, client, refusal)).await),
+            _ => Err(refusal.into()),
         }
-    };
-    match refusal {
-        Refusal::Refetch(_) => Err(Box::pin(with_next_handle(serve, shape, client, refusal)).await),
-        _ => Err(refusal.into()),
     }
 }
 
@@ -288,14 +305,13 @@ fn can_go_on(other: &Subscription, handle: Handle, position: Position) -> bool {
 }
 
 async fn judge(
-    serve: &Serve,
-    shape: &Shape,
+    asked @ Asked { serve, shape, .. }: &Asked<'_>,
     client: &Resumption,
     detour: Option<&Detour>,
 ) -> Result<(Subscription, Handle), Refusal> {
     serve.health()?;
     let (handle, position) = match (client.received, client.handle) {
-        (Received::Nothing, _) => return start_afresh(serve, shape, client, detour).await,
+        (Received::Nothing, _) => return start_afresh(asked, client, detour).await,
         (_, None) => return Err(Refusal::Refetch("unknown_handle")),
         (Received::Unfinishable(reason), _) => return Err(Refusal::Refetch(reason)),
         (Received::Foreign, _) => return Err(foreign_offset("engine")),
@@ -304,7 +320,7 @@ async fn judge(
         }
     };
     serve.retrace(handle.identity.epoch, handle.incarnation, position.max(handle.identity.since)).await?;
-    let subscription = serve.subscribe(shape).await.map_err(|refusal| match refusal {
+    let subscription = asked.subscribe().await.map_err(|refusal| match refusal {
         // Some node has served this client, and a 400 would stop it for good.
         Refusal::UnprovenOrder(_) => Refusal::Unavailable("this node cannot order text as the database does"),
         other => other,
@@ -366,8 +382,7 @@ async fn choose_paths(
 /// A client with no rows can take any handle. It keeps the one that came with a refetch if that is still
 /// valid, so this node must first be as far along the log as the node that issued it.
 async fn start_afresh(
-    serve: &Serve,
-    shape: &Shape,
+    asked @ Asked { serve, shape, .. }: &Asked<'_>,
     client: &Resumption,
     detour: Option<&Detour>,
 ) -> Result<(Subscription, Handle), Refusal> {
@@ -379,7 +394,7 @@ async fn start_afresh(
     }
     let subscription = match detour {
         Some(detour) => detour.subscribe(serve, shape).await?,
-        None => subscribe_as_given(serve, shape, client.handle).await?,
+        None => subscribe_as_given(asked, client.handle).await?,
     };
     let (current, expired) = (Handle::of(&subscription), client.expired_handle);
     let handle = match client.handle {
@@ -394,11 +409,10 @@ async fn start_afresh(
 /// A refetch can name other paths than the best, whose group is too large. A client that asks only for changes reads
 /// nothing when it starts again, so it would otherwise be put back on those, and refetch without end.
 async fn subscribe_as_given(
-    serve: &Serve,
-    shape: &Shape,
+    asked @ Asked { serve, shape, .. }: &Asked<'_>,
     given: Option<Handle>,
 ) -> Result<Subscription, Refusal> {
-    let best = serve.subscribe(shape).await?;
+    let best = asked.subscribe().await?;
     let Some(given) = given.filter(|it| it.identity == best.identity() && it.paths != best.paths()) else {
         return Ok(best);
     };

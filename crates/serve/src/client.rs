@@ -173,7 +173,7 @@ impl Client {
     }
 
     pub fn memory(&self, needs_deleted_rows: bool) -> Memory {
-        Memory::new(&self.front.config.account, needs_deleted_rows)
+        Memory::new(self.front.lenses.clone(), needs_deleted_rows)
     }
 
     pub fn is_live(&self) -> bool {

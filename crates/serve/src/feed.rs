@@ -222,6 +222,10 @@ impl Feed {
         &self.progress
     }
 
+    pub(crate) fn is_narrowed(&self) -> bool {
+        self.memory.is_some()
+    }
+
     pub(crate) fn is_current(&self) -> bool {
         self.is_current
     }

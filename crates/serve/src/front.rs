@@ -4,7 +4,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
@@ -20,6 +20,7 @@ use crate::forms::Forms;
 use crate::hearing::{self, Hearing};
 use crate::kept_shape::Dictionaries;
 use crate::lane::Frontier;
+use crate::lens_commons::Commons;
 use crate::named_shapes::NamedShapes;
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
@@ -63,6 +64,9 @@ pub(crate) struct Front {
     pub forms: Forms,
     /// The groups on which narrowed queries' related rows depend.
     pub watches: Watches,
+    pub lenses: Arc<Commons>,
+    /// How many channels it has opened.
+    pub channels: AtomicU64,
     /// Shares the time that narrowed queries take outside the engine.
     pub scheduler: Arc<Scheduler>,
     encoders: Arc<Semaphore>,
@@ -87,6 +91,8 @@ impl Front {
             scheduler: Scheduler::new(2 * config.tuning.turn.get(), 4 * config.tuning.turn.get()),
             forms: Forms::default(),
             watches: Default::default(),
+            lenses: Commons::new(config.account.clone()),
+            channels: AtomicU64::new(0),
             common,
             registry: RwLock::default(),
             progress: watch::Sender::new(None),
@@ -140,6 +146,7 @@ impl Front {
     /// `keeps_up` is false while the node is too busy to serve its clients in time. `log_lag` is how long it has known of
     /// a later position than its frontier.
     pub fn tick(&self, keeps_up: bool, log_lag: Duration) {
+        self.lenses.forget_copies();
         self.at_ticks[1].set(self.at_ticks[0].get());
         self.at_ticks[0].set(self.frontier());
         if self.epoch().is_some() {
@@ -214,6 +221,9 @@ impl Front {
     }
 
     pub async fn wait(&self, limit: Duration, done: impl Fn(Epoch, Mark) -> bool) -> Result<(), Refusal> {
+        if self.progress.borrow().is_some_and(|(epoch, mark)| done(epoch, mark)) {
+            return Ok(());
+        }
         let mut progress = self.progress.subscribe();
         let reached = progress.wait_for(|progress| progress.is_some_and(|(epoch, mark)| done(epoch, mark)));
         timeout(limit, reached)

@@ -17,7 +17,7 @@ const DICTIONARY_BYTES: usize = 4096;
 #[derive(Clone)]
 pub struct KeptShape {
     dictionary: Arc<[u8]>,
-    compressed: Box<[u8]>,
+    compressed: Arc<[u8]>,
 }
 
 impl KeptShape {
@@ -43,7 +43,7 @@ impl Dictionaries {
     }
 
     pub(crate) fn keep(&self, plan: Digest, shape: &Shape) -> KeptShape {
-        let encoded = postcard::to_stdvec(shape).expect("plain data encodes");
+        let encoded = postcard::to_extend(shape, Vec::with_capacity(1024)).expect("plain data encodes");
         let dictionary = {
             let mut all = self.0.lock();
             if all.len() > MOST_DICTIONARIES {
@@ -51,8 +51,7 @@ impl Dictionaries {
             }
             all.entry(plan).or_insert_with(|| encoded[..encoded.len().min(DICTIONARY_BYTES)].into()).clone()
         };
-        // A copy, since the allocator may not give back the end of a buffer that is shrunk.
-        let compressed = compress_prepend_size_with_dict(&encoded, &dictionary).as_slice().into();
+        let compressed = compress_prepend_size_with_dict(&encoded, &dictionary).into();
         KeptShape { dictionary, compressed }
     }
 }

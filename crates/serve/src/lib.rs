@@ -18,6 +18,7 @@
 //! better off on another node. A [`Channel`] merges the feeds of one client's shapes.
 
 mod admission;
+mod asked;
 mod capacity;
 mod channel;
 mod client;
@@ -38,6 +39,7 @@ mod intake;
 mod kept_shape;
 mod lag;
 mod lane;
+mod lens_commons;
 mod named_shapes;
 mod narrowed;
 mod narrowing;
@@ -72,6 +74,7 @@ mod witnesses;
 mod workers;
 
 pub use admission::{FirstSync, Handle, Receipt, Received, Rejection, Resumption, Seal, admit};
+pub use asked::Asked;
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;

@@ -13,6 +13,7 @@ use sv_limits::Class;
 use sv_query::{AccessPath, Digest, Shape};
 
 use crate::client::Client;
+use crate::kept_shape::KeptShape;
 use crate::narrowed::{Host, Narrowed, Stop, count};
 use crate::planner::Planned;
 use crate::refusal::Refusal;
@@ -30,10 +31,11 @@ impl Serve {
     pub(crate) async fn narrow(
         &self,
         host: &Arc<Host>,
-        shape: &Shape,
+        (shape, name): (&Shape, Digest),
+        kept: Option<&KeptShape>,
     ) -> Result<Option<Subscription>, Refusal> {
         let Some(scope) = shape.scope() else { return Ok(None) };
-        let (name, front) = (name_of(shape), self.front());
+        let front = self.front();
         if front.registry.read().find_on(name, &Paths::Best).is_some() {
             return Ok(None);
         }
@@ -41,7 +43,7 @@ impl Serve {
         front.refuse_withdrawn(shape)?;
         let mut way = "overtaken";
         for _ in 0..ATTEMPTS {
-            match self.derive(host, (shape, name), &scope).await {
+            match self.derive(host, (shape, name, kept), &scope).await {
                 Ok(None) => continue,
                 Ok(Some(client)) => {
                     count("derived");
@@ -60,7 +62,7 @@ impl Serve {
     async fn derive(
         &self,
         host: &Arc<Host>,
-        (shape, name): (&Shape, Digest),
+        (shape, name, kept): (&Shape, Digest, Option<&KeptShape>),
         scope: &Shape,
     ) -> Result<Option<Client>, Stop> {
         let (front, scope_name) = (self.front(), name_of(scope));
@@ -77,7 +79,9 @@ impl Serve {
         {
             return Err(Stop::GivesUp("own_key"));
         }
-        let Some(Subscription(scope)) = self.find(scope, Paths::Best).await? else { return Ok(None) };
+        let Some(Subscription(scope)) = self.find((scope, scope_name), Paths::Best).await? else {
+            return Ok(None);
+        };
         let seat = match scope.shared.clients.load(Relaxed) > CROWD {
             true => Some(host.audiences.take_seat(name).ok_or(Stop::GivesUp("popular"))?),
             false => None,
@@ -86,7 +90,10 @@ impl Serve {
         if !Arc::ptr_eq(&front.catalog(), &catalog) || scope.shared.is_open().is_err() {
             return Ok(None);
         }
-        let (kept, bytes) = (front.dictionaries.keep(form.plan.digest, shape), params.bytes());
+        let (kept, bytes) = (
+            kept.cloned().unwrap_or_else(|| front.dictionaries.keep(form.plan.digest, shape)),
+            params.bytes(),
+        );
         let charge = front.config.account.reserve(Class::Work, size_of::<Narrowed>() + bytes + kept.bytes());
         let narrowed = Narrowed {
             _charge: charge.map_err(|_| Refusal::unavailable("this node has no memory for another query"))?,

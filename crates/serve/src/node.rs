@@ -26,7 +26,7 @@ type Errand = Box<dyn FnOnce(&mut State) + Send>;
 pub(crate) struct Node {
     pub number: usize,
     pub front: Arc<Front>,
-    /// A busy driver holds it nearly all the time, so others go through [`Node::with_state`].
+    /// Only the driver changes it, so others do that through [`Node::with_state`].
     pub state: RwLock<State>,
     /// What clients have asked for, which the driver has yet to give the engine.
     pub requests: Arc<Requests>,
@@ -62,8 +62,7 @@ impl Node {
         }
     }
 
-    /// Has the driver run a short function. To wait for the lock would stop one of the runtime's few threads for a whole
-    /// slice, and with it the log, the store's answers and the sockets.
+    /// Has the driver run a short function, and then do whatever that leads to.
     pub async fn with_state<T: Send + 'static>(
         &self,
         act: impl FnOnce(&mut State) -> Result<T, Refusal> + Send + 'static,

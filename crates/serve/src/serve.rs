@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use sv_engine::{Part, TICK, Usage};
 use sv_model::{Catalog, Epoch, Incarnation, Position, SourceHistory};
 use sv_ports::{Ingest, Log, Store};
-use sv_query::Shape;
+use sv_query::{Digest, Shape};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -347,6 +347,14 @@ impl Serve {
 
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
+        self.subscribe_kept(shape, None).await
+    }
+
+    pub(crate) async fn subscribe_kept(
+        &self,
+        shape: &Shape,
+        kept: Option<&KeptShape>,
+    ) -> Result<Subscription, Refusal> {
         // The judge can be ahead of this worker. A definition must not be planned against the catalog from before it.
         let (front, judged_at) = (&self.front, self.front.judged_at.get());
         if let Some(epoch) =
@@ -355,32 +363,41 @@ impl Serve {
             self.health()?;
             Box::pin(front.hearing.unless_let_go(front.pass(epoch, judged_at))).await?;
         }
+        let name = name_of(shape);
         if shape.narrowing.is_some()
             && self.front.config.derives_narrowed_queries
-            && let Some(derived) = Box::pin(self.narrow(&self.own().host, shape)).await?
+            && let Some(derived) = Box::pin(self.narrow(&self.own().host, (shape, name), kept)).await?
         {
             return Ok(derived);
         }
-        self.find(shape, Paths::Best).await?.ok_or_else(Refusal::overtaken)
+        self.find((shape, name), Paths::Best).await?.ok_or_else(Refusal::overtaken)
     }
 
-    pub(crate) async fn find(&self, shape: &Shape, paths: Paths) -> Result<Option<Subscription>, Refusal> {
+    pub(crate) async fn find(
+        &self,
+        (shape, name): (&Shape, Digest),
+        paths: Paths,
+    ) -> Result<Option<Subscription>, Refusal> {
         if let Paths::Best = paths {
             self.health()?;
         }
         self.front.has_arrival.store(true, Relaxed);
         self.front.refuse_withdrawn(shape)?;
-        let known = self.front.registry.read().find_on(name_of(shape), &paths);
+        let known = self.front.registry.read().find_on(name, &paths);
         let shared = match known {
-            None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
+            None => Box::pin(self.front.hearing.unless_let_go(self.make((shape, name), paths))).await?,
             known => known,
         };
         shared.iter().try_for_each(|shared| self.front.note_name(shared, shape))?;
         Ok(shared.map(|shared| Subscription::new(Client::new(self.front.clone(), shared))))
     }
 
-    async fn make(&self, shape: &Shape, paths: Paths) -> Result<Option<Arc<Shared>>, Refusal> {
-        let (name, Host { node, planner, .. }) = (name_of(shape), &*self.own().host);
+    async fn make(
+        &self,
+        (shape, name): (&Shape, Digest),
+        paths: Paths,
+    ) -> Result<Option<Arc<Shared>>, Refusal> {
+        let Host { node, planner, .. } = &*self.own().host;
         match paths {
             Paths::Best => {
                 if node.has_ended_scans.load(Relaxed) {
@@ -399,7 +416,9 @@ impl Serve {
         paths: &[u64],
         shape: &Shape,
     ) -> Result<Subscription, Refusal> {
-        self.find(shape, Paths::Except(paths.to_vec())).await?.ok_or_else(Refusal::overtaken)
+        self.find((shape, name_of(shape)), Paths::Except(paths.to_vec()))
+            .await?
+            .ok_or_else(Refusal::overtaken)
     }
 
     /// Finds or makes the shape's subscription on access paths that earlier statistics chose. It is `None` if those
@@ -409,6 +428,6 @@ impl Serve {
         paths: u64,
         shape: &Shape,
     ) -> Result<Option<Subscription>, Refusal> {
-        self.find(shape, Paths::Exactly(paths)).await
+        self.find((shape, name_of(shape)), Paths::Exactly(paths)).await
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::task::Context;
 
@@ -49,6 +49,8 @@ pub(crate) struct Shared {
     pub changed: Notify,
     /// How often the tail has changed. A channel reads this for all its shapes, since locking each tail would cost more.
     changes: AtomicU64,
+    /// How often its lenses have had to look at it again for another reason than an event.
+    alerts: AtomicU32,
     /// The channels to wake as well. They stay listed, since waiting anew for each of many shapes would be costly.
     channels: Mutex<Channels>,
     /// How many requests and feeds refer to it.
@@ -74,11 +76,19 @@ pub(crate) struct Weights {
     pub changes: Mutex<Option<Box<ChangesWeight>>>,
 }
 
-/// Most subscriptions have one channel at most, and a tree's first node takes 200 bytes.
+/// Each is there once, with its number of [`Listener`]s. Most subscriptions have one channel at most, and a tree's first node
+/// takes 200 bytes.
 #[derive(Default)]
 struct Channels {
-    first: Option<Arc<Wakeup>>,
-    others: BTreeMap<u64, Arc<Wakeup>>,
+    first: Option<(Arc<Wakeup>, u32)>,
+    others: BTreeMap<u64, (Arc<Wakeup>, u32)>,
+}
+
+impl Channels {
+    fn listeners_of(&mut self, channel: u64) -> Option<&mut u32> {
+        let first = self.first.as_mut().filter(|(first, _)| first.channel == channel);
+        first.or_else(|| self.others.get_mut(&channel)).map(|(_, listeners)| listeners)
+    }
 }
 
 /// A lower bound on the weight of a subscription's rows at a position. It saves counting them for every page of a
@@ -124,6 +134,7 @@ impl Shared {
             ended,
             changed,
             changes: AtomicU64::new(0),
+            alerts: AtomicU32::new(0),
             channels,
             clients,
             was_used,
@@ -183,6 +194,15 @@ impl Shared {
         self.changes.load(Acquire)
     }
 
+    pub fn alerts(&self) -> u32 {
+        self.alerts.load(Acquire)
+    }
+
+    /// The writer must wake the clients afterwards.
+    pub fn alert(&self) {
+        self.change_tail(|_| self.alerts.fetch_add(1, Release));
+    }
+
     /// For the writer, which must wake the clients afterwards.
     pub fn change_tail<T>(&self, change: impl FnOnce(&mut Tail) -> T) -> T {
         let mut tail = self.tail.lock();
@@ -203,14 +223,19 @@ impl Shared {
     pub fn wake_clients(&self) {
         self.changed.notify_waiters();
         let Channels { first, others } = &*self.channels.lock();
-        first.iter().chain(others.values()).for_each(|channel| channel.set());
+        first.iter().chain(others.values()).for_each(|(channel, _)| channel.set());
     }
 
     pub fn listen(self: &Arc<Self>, wakeup: &Arc<Wakeup>) -> Listener {
-        let Channels { first, others } = &mut *self.channels.lock();
-        let key = if first.is_none() { 0 } else { others.last_key_value().map_or(1, |(last, _)| last + 1) };
-        _ = if key == 0 { first.replace(wakeup.clone()) } else { others.insert(key, wakeup.clone()) };
-        Listener { shared: self.clone(), key }
+        let (mut channels, channel) = (self.channels.lock(), wakeup.channel);
+        if let Some(listeners) = channels.listeners_of(channel) {
+            *listeners += 1;
+        } else if channels.first.is_none() {
+            channels.first = Some((wakeup.clone(), 1));
+        } else {
+            channels.others.insert(channel, (wakeup.clone(), 1));
+        }
+        Listener { shared: self.clone(), channel }
     }
 
     pub fn is_open(&self) -> Result<(), Refusal> {
@@ -218,14 +243,19 @@ impl Shared {
     }
 }
 
-/// A flag that wakes one task when it is set.
-#[derive(Default)]
+/// A flag that wakes one channel's task when it is set.
 pub(crate) struct Wakeup {
+    /// No other channel of the worker has this number.
+    channel: u64,
     is_set: AtomicBool,
     task: AtomicWaker,
 }
 
 impl Wakeup {
+    pub fn new(channel: u64) -> Arc<Wakeup> {
+        Arc::new(Wakeup { channel, is_set: AtomicBool::new(false), task: AtomicWaker::new() })
+    }
+
     pub fn set(&self) {
         self.is_set.store(true, Release);
         self.task.wake();
@@ -241,7 +271,7 @@ impl Wakeup {
 /// Keeps a channel listed with a subscription until it is dropped.
 pub(crate) struct Listener {
     shared: Arc<Shared>,
-    key: u64,
+    channel: u64,
 }
 
 impl Listener {
@@ -252,7 +282,11 @@ impl Listener {
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        let Channels { first, others } = &mut *self.shared.channels.lock();
-        _ = if self.key == 0 { first.take() } else { others.remove(&self.key) };
+        let mut channels = self.shared.channels.lock();
+        let listeners = channels.listeners_of(self.channel).expect("it is listed");
+        *listeners -= 1;
+        if *listeners == 0 && channels.others.remove(&self.channel).is_none() {
+            channels.first = None;
+        }
     }
 }

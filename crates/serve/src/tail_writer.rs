@@ -63,6 +63,12 @@ impl Filling {
         }
     }
 
+    /// Has all the lenses of a scope look at it again, though it may have no event.
+    fn alert(&mut self, scope: &Arc<Shared>) {
+        scope.alert();
+        self.to_wake.push(scope.clone());
+    }
+
     fn count(&mut self, id: SubscriptionId, events: Arc<[Event]>) {
         let is_shared = Arc::ptr_eq(&events, &self.last_events);
         let bytes = DELIVERY_BYTES + if is_shared { 0 } else { events.iter().map(Event::charge).sum() };
@@ -158,8 +164,7 @@ impl TailWriter {
     /// Has a scope's clients look at it again, because some of their related rows may have changed.
     pub fn alert(&mut self, id: SubscriptionId) {
         if let Some(Entry { shared, .. }) = self.subscriptions.get(id) {
-            shared.change_tail(|_| ());
-            self.own.to_wake.push(shared.clone());
+            self.own.alert(shared);
         }
     }
 
@@ -211,7 +216,7 @@ impl TailWriter {
             }
         }
         if front.forms.end_changed([&registry.catalog, catalog], since) {
-            self.own.to_wake.extend(registry.all().cloned());
+            registry.all().for_each(|shared| self.own.alert(shared));
         }
         ended.into_iter().for_each(|(id, refusal)| self.end_in(registry, id, refusal));
         (registry.epoch, registry.catalog, registry.catalog_since) = (epoch, catalog.clone(), since);

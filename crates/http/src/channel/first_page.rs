@@ -5,8 +5,7 @@ use std::sync::Arc;
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use sv_model::Position;
-use sv_query::Shape;
-use sv_serve::{Admitted, LATEST, Refusal, Resumption, ShapeId, Subscription, admit};
+use sv_serve::{Admitted, Asked, LATEST, Refusal, Resumption, ShapeId, Subscription};
 
 use super::frames::NodeFrame;
 use crate::access::holder::{Holder, sealed};
@@ -44,11 +43,11 @@ impl FirstPage {
     pub async fn read(
         &self,
         admission: &Admission,
-        (shape, client): (&Shape, &Resumption),
+        (asked @ Asked { shape, .. }, client): (&Asked<'_>, &Resumption),
         (holder, grant): (Option<&Holder>, Option<&Grant>),
     ) -> Result<Admitted, Problem> {
         let meter = &match grant {
-            Some(grant) => admission.meter(shape, Offset::Start, grant).await?,
+            Some(grant) => admission.meter(asked, Offset::Start, grant).await?,
             None => None,
         };
         let respond = |subscription: Subscription, handle| async move {
@@ -66,8 +65,7 @@ impl FirstPage {
             let frame = NodeFrame::page(self.id, (handle, &offset), (shape, subscription.plan()), &messages);
             Ok(Some((frame, Admitted::new(subscription, shape, handle, at).await?)))
         };
-        let (frame, admitted) =
-            admit(&admission.serve, shape, client, respond).await?.ok_or_else(use_http)?;
+        let (frame, admitted) = asked.admit(client, respond).await?.ok_or_else(use_http)?;
         *self.frame.lock() = Some(frame);
         Ok(admitted)
     }

@@ -228,11 +228,11 @@ impl NodeFrame {
         if *is_behind {
             text.extend_from_slice(br#","behind":true"#);
         }
-        if !joined.is_empty() {
-            let joined =
-                joined.iter().map(|(id, handle)| json!({ "id": id, "handle": handle::text(*handle) }));
-            write!(text, r#","joined":{}"#, joined.collect::<Value>()).expect("memory takes any write");
+        for (place, (id, handle)) in joined.iter().enumerate() {
+            let (start, handle) = (if place == 0 { r#","joined":["# } else { "," }, handle::text(*handle));
+            write!(text, r#"{start}{{"id":{id},"handle":"{handle}"}}"#).expect("memory takes any write");
         }
+        text.extend((!joined.is_empty()).then_some(b']'));
         text.push(b'}');
         NodeFrame::Text(text)
     }

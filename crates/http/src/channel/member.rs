@@ -6,8 +6,8 @@ use futures::future::BoxFuture;
 use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
 use sv_serve::{
-    Admitted, ChannelShape, FirstSync, Handle, KeptShape, Received, Refusal, Resumption, Serve, Subscription,
-    admit,
+    Admitted, Asked, ChannelShape, FirstSync, Handle, KeptShape, Received, Refusal, Resumption, Serve,
+    Subscription,
 };
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -16,7 +16,6 @@ use super::first_page::FirstPage;
 use crate::access::holder::Holder;
 use crate::access::warrant::{Grant, Warrant};
 use crate::admission::{Admission, confirm};
-use crate::stream::framer::Framer;
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
 use crate::transport::request_log;
@@ -31,8 +30,6 @@ pub struct Member {
     pub not_before: Option<Arc<LastCheckpoint>>,
     /// The checkpoint or the offset that it starts from, and any witness that the client has brought.
     pub witness: Option<(Position, Option<Witness>)>,
-    /// It exists from the shape's first change until a checkpoint ends the last transaction.
-    pub framer: Option<Box<Framer>>,
     /// It is set while the client waits for its first rows.
     pub first_page: Option<Arc<FirstPage>>,
     /// Whether it was a member at the cursor, so that no checkpoint may pass it by.
@@ -50,7 +47,6 @@ impl Member {
             holder: warrant.holder,
             not_before: None,
             witness: None,
-            framer: None,
             first_page: None,
             is_resumed: false,
             has_joined: false,
@@ -119,7 +115,7 @@ impl ChannelShape for Member {
 
     fn admit(&self, client: Resumption) -> BoxFuture<'static, Result<Admitted, Problem>> {
         let (admission, grant) = (self.admission.clone(), self.grant.clone());
-        let shape = self.shape();
+        let kept = self.shape.clone();
         // It may be admitted again when it has gone further.
         let witness = self.witness.filter(|(position, _)| client.received.position() == Some(*position));
         let holder = self.holder_of(client.handle);
@@ -135,8 +131,10 @@ impl ChannelShape for Member {
             if let Some(page) = first_page {
                 // Reading takes turns and memory that others wait for, and a channel is not polled while its client does not read.
                 let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+                    let shape = kept.shape();
+                    let asked = Asked::new(&admission.serve, &shape).kept_as(&kept);
                     let read =
-                        || page.read(&admission, (&shape, &client), (holder.as_ref(), grant.as_deref()));
+                        || page.read(&admission, (&asked, &client), (holder.as_ref(), grant.as_deref()));
                     let began = Instant::now();
                     let admitted = admission.serve.replanning(read).await;
                     request_log::answered(&shape, began.elapsed());
@@ -146,10 +144,12 @@ impl ChannelShape for Member {
                     reading.await.unwrap_or(Err(Problem::Unavailable("this node is shutting down")));
                 return Ok(admitted?.joining_from(earliest));
             }
+            let shape = kept.shape();
+            let asked = Asked::new(&admission.serve, &shape).kept_as(&kept);
             let attempt = || {
                 admit_once(
                     &admission,
-                    &shape,
+                    &asked,
                     client,
                     (witness.map(|it| it.1), may_refetch, can_leap),
                     (holder.as_ref(), grant.as_deref()),
@@ -164,14 +164,14 @@ impl ChannelShape for Member {
 /// `witness` is what the client brought, unless the shape has got further on this channel since.
 async fn admit_once(
     admission: &Admission,
-    shape: &Shape,
+    asked @ Asked { shape, .. }: &Asked<'_>,
     client: Resumption,
     (witness, may_refetch, can_leap): (Option<Option<Witness>>, bool, bool),
     (holder, grant): (Option<&Holder>, Option<&Grant>),
 ) -> Result<Admitted, Problem> {
     let offset = client.received.position().unwrap_or_default();
     if let Some(grant) = grant {
-        admission.meter(shape, Offset::Through(offset), grant).await?;
+        admission.meter(asked, Offset::Through(offset), grant).await?;
     }
     let respond = |subscription: Subscription, handle| async move {
         let place = (handle, &Offset::Through(offset));
@@ -189,7 +189,7 @@ async fn admit_once(
             None => Box::pin(admitted.unless_outweighed()).await,
         }
     };
-    Ok(admit(&admission.serve, shape, &client, respond).await?)
+    Ok(asked.admit(&client, respond).await?)
 }
 
 /// The checkpoint that a client had last, perhaps from a node that is ahead of this one.

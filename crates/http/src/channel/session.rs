@@ -2,6 +2,7 @@
 //!
 //! A session has no socket and draws no random number, so the simulation runs it as it does the serve role.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +33,8 @@ use crate::transport::problem::Problem;
 
 /// A shape whose token has expired waits for its last checkpoint until no changes have been sent for this long.
 const LAST_CHECKPOINT_PATIENCE: Duration = Duration::from_secs(10);
+/// A heartbeat is sent early by up to one part in this many of its interval, so that one wake-up of each thread serves many.
+const HEARTBEAT_STEPS: u32 = 128;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Session {
@@ -47,6 +50,8 @@ pub struct Session {
     last_call: Option<Instant>,
     /// When [`Session::review_shapes`] last looked at them.
     reviewed_at: Instant,
+    /// Each exists from a shape's first change until a checkpoint ends the last transaction.
+    framers: BTreeMap<ShapeId, Box<Framer>>,
     output: Output,
 }
 
@@ -137,6 +142,7 @@ impl Session {
             deadline: None,
             last_call: None,
             reviewed_at: Instant::now(),
+            framers: BTreeMap::new(),
             output,
         });
         entries.into_iter().for_each(|entry| session.add(entry));
@@ -204,13 +210,17 @@ impl Session {
         match self.channel.shape_mut(id).filter(is_valid).map(|member| member.renew(warrant)) {
             None => {}
             Some(Ok(None)) => self.channel.prolong(id),
-            Some(Ok(Some(other))) => self.channel.replace(id, other),
+            Some(Ok(Some(other))) => {
+                self.framers.remove(&id);
+                self.channel.replace(id, other);
+            }
             Some(Err(problem)) => self.end(id, problem),
         }
     }
 
     fn remove(&mut self, id: ShapeId) {
         self.channel.remove(id);
+        self.framers.remove(&id);
         self.output.keys.retain(|(other, _)| *other != id);
         self.output.kept_aside.retain(|other| *other != id);
     }
@@ -271,11 +281,12 @@ impl Session {
 
     /// Encodes what is left of a shape's events, until a piece is full. Returns true if it has stopped to give way.
     fn encode(&mut self, changes: &Changes, rest: &mut &[Event], has_checkpoint: bool) -> bool {
-        let Some(member) = self.channel.shape_mut(changes.id) else {
+        if self.channel.shape_mut(changes.id).is_none() {
             *rest = &[];
             return false;
-        };
-        let framer = member.framer.get_or_insert_with(|| Box::new(Framer::new(&changes.plan, Format::Array)));
+        }
+        let new = || Box::new(Framer::new(&changes.plan, Format::Array));
+        let framer = self.framers.entry(changes.id).or_insert_with(new);
         framer.use_plan(&changes.plan);
         while framer.next_changes(rest) && !framer.is_full() && !framer.has_added_a_run() {}
         // The framer must hold its run while the other clients have their turns.
@@ -286,10 +297,11 @@ impl Session {
 
     /// Sends what a shape's framer has. Its latest message stays back until the transaction is known to be over.
     fn send_messages(&mut self, id: ShapeId, is_at_checkpoint: bool) {
-        let Some(member) = self.channel.shape_mut(id) else { return };
-        let mut finished = member.framer.take_if(|_| is_at_checkpoint && member.has_joined);
+        let is_over = is_at_checkpoint && self.channel.shape_mut(id).is_some_and(|member| member.has_joined);
+        let mut finished = is_over.then(|| self.framers.remove(&id)).flatten();
         finished.iter_mut().for_each(|framer| framer.end_transaction());
-        if let Some(messages) = finished.as_mut().or(member.framer.as_mut()).and_then(|it| it.take_array()) {
+        if let Some(messages) = finished.as_mut().or(self.framers.get_mut(&id)).and_then(|it| it.take_array())
+        {
             self.output.send_aside(id, NodeFrame::Changes(id, messages));
         }
     }
@@ -307,9 +319,12 @@ impl Session {
     }
 
     fn send_checkpoint(&mut self, mut checkpoint: Checkpoint) {
-        let unfinished = self.channel.shapes().filter(|(_, member)| member.framer.is_some());
-        for id in unfinished.map(|(id, _)| id).collect::<Vec<_>>() {
+        for id in Vec::from_iter(self.framers.keys().copied()) {
             self.send_messages(id, true);
+        }
+        if self.framers.is_empty() {
+            // An empty tree keeps its node.
+            self.framers = BTreeMap::new();
         }
         let Session { channel, output, .. } = self;
         checkpoint.joined.retain(|(id, handle)| output.note(*id, Some(*handle), channel.is_derived(*id)));
@@ -318,6 +333,11 @@ impl Session {
             Mark::at(checkpoint.position, checkpoint.witness).with(Standing::Resumable, output.mark.gzip);
         output.send(NodeFrame::checkpoint(&checkpoint));
         self.last_checkpoint = None;
+    }
+
+    fn heartbeat_after(&self, sent: Instant) -> Instant {
+        let (due, step) = (sent + self.heartbeat, (self.heartbeat / HEARTBEAT_STEPS).as_nanos().max(1));
+        due - Duration::from_nanos(((due - self.admission.node.began).as_nanos() % step) as u64)
     }
 
     /// Returns why the client must resume.
@@ -342,7 +362,7 @@ impl Session {
             if !self.output.frames.is_empty() {
                 continue;
             }
-            let due = self.deadline.into_iter().fold(sent + self.heartbeat, Instant::min);
+            let due = self.deadline.into_iter().fold(self.heartbeat_after(sent), Instant::min);
             if !owes_heartbeat && (due < timer.deadline() || timer.is_elapsed()) {
                 timer.as_mut().reset(due);
             }
@@ -363,7 +383,7 @@ impl Session {
                 Wake::Order(order) => self.obey(order),
                 Wake::Timer => {
                     self.channel.advance_path_changes();
-                    owes_heartbeat = sent + self.heartbeat <= now;
+                    owes_heartbeat = self.heartbeat_after(sent) <= now;
                     if owes_heartbeat {
                         self.channel.request_checkpoint();
                     }

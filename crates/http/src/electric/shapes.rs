@@ -10,8 +10,8 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use sv_model::Position;
 use sv_query::Shape;
 use sv_serve::{
-    Chunk, Feed, FirstSync, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot, Subscription,
-    admit,
+    Asked, Chunk, Feed, FirstSync, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot,
+    Subscription,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -96,9 +96,10 @@ impl Shapes {
         if continuation.mode == Mode::CatchUp && !matches!(continuation.offset, Offset::Within(..)) {
             self.serve.overtake_other_workers().await?;
         }
+        let asked = Asked::new(&self.serve, shape);
         let meter = match grant {
             Some(grant) if grant.metered.is_some() || !shape.relations.is_empty() => {
-                Box::pin(self.admission.meter(shape, continuation.offset.clone(), grant)).await?
+                Box::pin(self.admission.meter(&asked, continuation.offset.clone(), grant)).await?
             }
             _ => None,
         };
@@ -109,7 +110,7 @@ impl Shapes {
             }
             self.continue_from(subscription, handle, continuation, grant, &meter)
         };
-        let answer = admit(&self.serve, shape, &client, respond).await;
+        let answer = asked.admit(&client, respond).await;
         check_expiry(grant)?;
         answer.map_err(|rejection| self.with_lift(rejection, continuation.seen, continuation.lift))
     }
@@ -122,8 +123,9 @@ impl Shapes {
         grant: Option<&Grant>,
     ) -> Result<Reply, Problem> {
         let smaller = &SmallerWindow::admit(&self.admission, (shape, limit), continuation, grant).await?;
+        let asked = Asked::new(&self.serve, shape);
         let meter = &match grant {
-            Some(grant) => self.admission.meter(shape, Offset::Start, grant).await?,
+            Some(grant) => self.admission.meter(&asked, Offset::Start, grant).await?,
             None => None,
         };
         let respond = |best, handle| async move {
@@ -137,7 +139,7 @@ impl Shapes {
             Ok(Reply { plan, handle, offset, witness, up_to_date, body })
         };
         let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
-        let answer = admit(&self.serve, shape, &client, respond).await;
+        let answer = asked.admit(&client, respond).await;
         check_expiry(grant)?;
         Ok(answer?)
     }

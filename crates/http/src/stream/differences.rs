@@ -12,7 +12,7 @@ use sv_model::{Cells, Key, Row};
 use sv_query::{Aggregate, Difference, Fold, Grouping, Part, Plan};
 use sv_serve::{Encoding, Event, Operation};
 
-use super::message::{ELECTRIC, ORDERED_BASE64, sort_key_text, write_string};
+use super::message::{ELECTRIC, ORDERED_BASE64, write_key_text, write_string};
 use super::runs::Run;
 
 /// Where an event keeps the [inputs](Aggregate::inputs) of its old row and its new one. It is empty if they have none.
@@ -162,7 +162,7 @@ pub fn write(out: &mut Vec<u8>, (plan, aggregate): (&Plan, &Aggregate), differen
     let changed = measures.iter().zip(parts).filter_map(|(it, part)| Some((&it.name, part.as_ref()?)));
     write_object(out, changed, write_part);
     out.extend_from_slice(br#","headers":{"operation":"add","sort_key":"#);
-    write_string(out, sort_key_text(plan, &sort_key).as_bytes());
+    write_key_text(out, plan, &sort_key);
 }
 
 fn write_part(out: &mut Vec<u8>, part: &Part) {

@@ -159,16 +159,24 @@ fn write_sort_key(out: &mut Vec<u8>, plan: &Plan, row: Option<&Row>) {
     let (Some(order), Some(row)) = (&plan.window, row) else { return };
     out.extend_from_slice(br#","sort_key":"#);
     match order.key(row).map(|key| key.to_bytes()) {
-        Ok(Some(bytes)) => write_string(out, sort_key_text(plan, &bytes).as_bytes()),
+        Ok(Some(bytes)) => write_key_text(out, plan, &bytes),
         Ok(None) => out.extend_from_slice(b"null"),
         // The plan is older than one of the row's labels. No order has this name, so the client refetches.
         Err(_) => out.extend_from_slice(br#"".""#),
     }
 }
 
-pub fn sort_key_text(plan: &Plan, bytes: &[u8]) -> String {
+/// Writes a sort key as a JSON string.
+pub fn write_key_text(out: &mut Vec<u8>, plan: &Plan, bytes: &[u8]) {
     let name = u32::from_be_bytes(*plan.format.first_chunk().expect("a digest is longer"));
-    format!("{name:x}.{}", ORDERED_BASE64.encode(bytes))
+    let digits = (0..=name.checked_ilog2().unwrap_or(0) / 4).rev();
+    out.push(b'"');
+    out.extend(digits.map(|place| b"0123456789abcdef"[(name >> (4 * place)) as usize % 16]));
+    out.push(b'.');
+    let start = out.len();
+    out.resize(start + base64::encoded_len(bytes.len(), false).expect("it is in memory"), 0);
+    ORDERED_BASE64.encode_slice(bytes, &mut out[start..]).expect("there is room");
+    out.push(b'"');
 }
 
 pub fn write_number(out: &mut Vec<u8>, number: u64) {

@@ -12,11 +12,13 @@
 //! least position that the members have completed. A shape that is added later holds no checkpoint back. It is sent
 //! what it lacks, and becomes a member at the first checkpoint that lies between its offset and its progress.
 
+mod resting;
 mod slot;
 mod waits;
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use futures::FutureExt;
@@ -25,10 +27,12 @@ use smallvec::SmallVec;
 use sv_engine::Ending;
 use sv_model::{Position, SourceHistory, Witness, planted};
 
+use self::resting::Resting;
 pub use self::slot::{Admitted, Changes, ChannelShape, ShapeId};
 use self::slot::{Slot, Standing};
 use self::waits::Waits;
 use crate::admission::{Handle, Received, Resumption};
+use crate::feed::Feed;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
 use crate::shared::Wakeup;
@@ -64,8 +68,9 @@ pub struct Channel<S: ChannelShape> {
     old_witness: Option<Box<(Position, MaybeDone<WitnessRead>)>>,
     /// That of the last checkpoint. A member that waits for the store can stay there for longer than the node remembers.
     last_witness: Option<(Position, Witness)>,
-    /// In the order of their ids.
-    slots: Vec<Slot<S>>,
+    /// Those that are not resting, in the order of their ids.
+    slots: Slots<S>,
+    resting: Resting<S>,
     /// It is set whenever a shape may have advanced.
     wakeup: Arc<Wakeup>,
     waits: Waits,
@@ -87,12 +92,14 @@ pub struct Channel<S: ChannelShape> {
     ceiling: Option<Position>,
 }
 
+type Slots<S> = SmallVec<[Box<Slot<S>>; 4]>;
 type WitnessRead = BoxFuture<'static, Result<Option<Witness>, Refusal>>;
 
 impl<S: ChannelShape> Channel<S> {
     pub fn open(serve: &Serve) -> Result<Channel<S>, Refusal> {
         serve.health()?;
-        let (serve, (slots, wakeup, floor, owes_checkpoint)) = (serve.clone(), Default::default());
+        let (serve, (slots, resting, floor, owes_checkpoint)) = (serve.clone(), Default::default());
+        let wakeup = Wakeup::new(serve.front().channels.fetch_add(1, Relaxed));
         let history = serve.front().registry.read().history();
         let (cursor, reaching_cursor, was_behind) = Default::default();
         Ok(Channel {
@@ -106,6 +113,7 @@ impl<S: ChannelShape> Channel<S> {
             serve,
             history,
             slots,
+            resting,
             wakeup,
             floor,
             cursor,
@@ -134,15 +142,13 @@ impl<S: ChannelShape> Channel<S> {
     }
 
     fn insert(&mut self, slot: Slot<S>) {
-        let index = self.index_of(slot.id).expect_err("each shape has an id of its own");
-        // Most channels have a few shapes, and stay idle for hours.
-        self.slots.reserve_exact(1);
-        self.slots.insert(index, slot);
+        assert!(self.shape_mut(slot.id).is_none(), "each shape has an id of its own");
+        insert_by_id(&mut self.slots, Box::new(slot));
         self.wakeup.set();
     }
 
     pub fn remove(&mut self, id: ShapeId) {
-        self.slots.retain(|slot| slot.id != id);
+        self.wake(id).into_iter().for_each(|index| drop(self.slots.remove(index)));
         // The others may have been waiting for it.
         self.wakeup.set();
     }
@@ -150,48 +156,70 @@ impl<S: ChannelShape> Channel<S> {
     /// Gives an id another shape. The client's rows are the old shape's, so this one ends with a refetch. Until
     /// then the client counts a member as one, so checkpoints still wait for it.
     pub fn replace(&mut self, id: ShapeId, shape: S) {
-        let Ok(index) = self.index_of(id) else { return };
-        let Slot { handle, expired_handle, standing, .. } = self.slots[index];
+        let Some(index) = self.wake(id) else { return };
+        let (Slot { handle, standing, .. }, expired_handle) =
+            (&*self.slots[index], self.slots[index].expired_handle());
         // No shape's history begins as early as this offset, so it is refused even if the two are the same query.
         let received = Received::Through(Position::default());
-        let client = Resumption { received, handle, expired_handle };
-        self.slots[index] = Slot::new(id, shape, client, standing);
+        let (client, standing) = (Resumption { received, handle: *handle, expired_handle }, *standing);
+        *self.slots[index] = Slot::new(id, shape, client, standing);
         self.wakeup.set();
     }
 
     /// Gives the client what [`ChannelShape::prolong`] now makes of the shape's handle.
     pub fn prolong(&mut self, id: ShapeId) {
-        let Ok(index) = self.index_of(id) else { return };
+        let Some(index) = self.wake(id) else { return };
         self.slots[index].prolong();
         self.wakeup.set();
     }
 
-    fn index_of(&self, id: ShapeId) -> Result<usize, usize> {
-        self.slots.binary_search_by_key(&id, |slot| slot.id)
+    fn index_of(&self, id: ShapeId) -> Option<usize> {
+        self.slots.binary_search_by_key(&id, |slot| slot.id).ok()
+    }
+
+    /// Returns the shape's place among the slots.
+    fn wake(&mut self, id: ShapeId) -> Option<usize> {
+        self.resting.wake(|other| other == id, |slot| insert_by_id(&mut self.slots, slot));
+        self.index_of(id)
+    }
+
+    fn wake_all(&mut self) {
+        self.resting.wake(|_| true, |slot| insert_by_id(&mut self.slots, slot));
+        self.wakeup.set();
+    }
+
+    fn let_idle_shapes_rest(&mut self) {
+        if self.slots.iter().any(|slot| slot.idle_feed().is_some_and(Feed::is_narrowed)) {
+            self.slots = self.slots.drain(..).filter_map(|slot| self.resting.offer(slot)).collect();
+        }
     }
 
     pub fn shape_mut(&mut self, id: ShapeId) -> Option<&mut S> {
-        self.index_of(id).ok().map(|index| &mut self.slots[index].shape)
+        match self.index_of(id) {
+            Some(index) => Some(&mut self.slots[index].shape),
+            None => self.resting.shape_mut(id),
+        }
     }
 
     /// Whether the shape reads its scope's subscription, and has none of its own.
     pub fn is_derived(&self, id: ShapeId) -> bool {
-        self.index_of(id).is_ok_and(|index| self.slots[index].is_derived)
+        self.index_of(id).map_or_else(|| self.resting.has(id), |index| self.slots[index].is_derived)
     }
 
-    pub fn shapes(&self) -> impl ExactSizeIterator<Item = (ShapeId, &S)> {
-        self.slots.iter().map(|slot| (slot.id, &slot.shape))
+    pub fn shapes(&self) -> impl Iterator<Item = (ShapeId, &S)> {
+        self.slots.iter().map(|slot| (slot.id, &slot.shape)).chain(self.resting.shapes())
     }
 
     /// Asks for a checkpoint although nothing has changed, which keeps an idle client's cursor young. There is none
     /// while the node does not hear the log, or while a member is catching up and has got no further.
     pub fn request_checkpoint(&mut self) {
-        let has_advanced = self.members().all(|member| member.complete() > self.floor);
+        let has_advanced = self.completed().all(|position| position > self.floor);
         if self.serve.front().health().is_ok() && (has_advanced || self.members().all(Slot::has_feed)) {
             let (earlier, was_owed) = (self.serve.front().earlier_frontier(), self.owes_checkpoint);
             self.owes_checkpoint = true;
             // A member may be much further than its lane. The answer then wakes the channel.
             let held = self.members().filter_map(|slot| slot.live_short_of(earlier));
+            let held = held.chain(self.resting.scopes().filter(|it| it.progress().complete() < earlier));
             if !was_owed && held.filter(|feed| feed.is_held_by_lane() && feed.await_frontier()).count() > 0 {
                 return;
             }
@@ -202,7 +230,8 @@ impl<S: ChannelShape> Channel<S> {
     /// Call it before ending shapes that the client will bring back. If that would lose a part of a transaction or of a
     /// catch-up, the channel now goes to one more checkpoint, and sends no transaction that it had yet to reach.
     pub fn wind_up(&mut self) {
-        let has_begun = |slot: &&mut Slot<S>| slot.is_admitted() && slot.begun() > slot.earliest;
+        self.wake_all();
+        let has_begun = |slot: &&mut Box<Slot<S>>| slot.is_admitted() && slot.begun() > slot.earliest;
         if self.members().next().is_none()
             && let Some(furthest) = self.slots.iter_mut().filter(has_begun).max_by_key(|slot| slot.begun())
         {
@@ -232,8 +261,9 @@ impl<S: ChannelShape> Channel<S> {
     pub fn advance_path_changes(&mut self) {
         let catalog = Some(self.serve.front().registry.read().catalog_since);
         if self.paths_checked != catalog {
+            self.wake_all();
             self.slots.iter_mut().for_each(|slot| slot.advance_path_change(&self.serve, &self.wakeup));
-            self.paths_checked = catalog.filter(|_| self.slots.iter().all(Slot::has_best_paths));
+            self.paths_checked = catalog.filter(|_| self.slots.iter().all(|slot| slot.has_best_paths()));
         }
     }
 
@@ -263,6 +293,7 @@ impl<S: ChannelShape> Channel<S> {
                 }
             }
             if !has_advanced {
+                self.let_idle_shapes_rest();
                 return Poll::Pending;
             }
             let frontier = self.read()?;
@@ -271,7 +302,7 @@ impl<S: ChannelShape> Channel<S> {
             if self.serve.front().witnesses.starts() != self.starts {
                 return Poll::Ready(Err(Ending::Restarted.into()));
             } else if let Some(update) = update {
-                if self.is_waiting() || self.slots.iter().any(Slot::may_have_more) {
+                if self.is_waiting() || self.slots.iter().any(|slot| slot.may_have_more()) {
                     self.wakeup.set();
                 } else {
                     self.waits.aim_for(Position::default());
@@ -358,14 +389,25 @@ impl<S: ChannelShape> Channel<S> {
 
     /// Takes each live shape as far as its subscription has come, and returns the node's frontier.
     fn read(&mut self) -> Result<Position, Refusal> {
+        self.resting.read(|slot| insert_by_id(&mut self.slots, slot));
         self.slots.iter_mut().for_each(|slot| slot.read(&self.serve));
         // These come last, so that they cover all that has been read.
         self.check_node()?;
         Ok(self.serve.front().frontier())
     }
 
+    /// Those that are not resting.
     fn members(&self) -> impl Iterator<Item = &Slot<S>> {
-        self.slots.iter().filter(|slot| slot.standing != Standing::Joining)
+        self.slots.iter().map(|slot| &**slot).filter(|slot| slot.standing != Standing::Joining)
+    }
+
+    fn positions_of_rests(&self) -> impl Iterator<Item = Position> {
+        self.resting.scopes().map(|scope| scope.progress().complete())
+    }
+
+    /// How far each member has come.
+    fn completed(&self) -> impl Iterator<Item = Position> {
+        self.members().map(Slot::complete).chain(self.positions_of_rests())
     }
 
     fn is_behind(&self, checkpoint: Position) -> bool {
@@ -374,7 +416,7 @@ impl<S: ChannelShape> Channel<S> {
 
     /// Takes the events that may be sent now, with the checkpoint that they lead to.
     fn merge(&mut self) -> Option<Update<S::Error>> {
-        if self.members().next().is_none()
+        if self.completed().next().is_none()
             && let Some(first) = self.slots.iter_mut().find(|slot| slot.is_current())
         {
             first.standing = Standing::Unannounced;
@@ -389,7 +431,8 @@ impl<S: ChannelShape> Channel<S> {
             None => None,
         };
         // Every member must finish a transaction that all have begun, so its parts can be sent as they come.
-        let through = position.or(self.members().map(Slot::begun).min()).unwrap_or(Position(u64::MAX));
+        let begun = || self.members().map(Slot::begun).chain(self.positions_of_rests()).min();
+        let through = position.or_else(begun).unwrap_or(Position(u64::MAX));
         let through = self.ceiling.map_or(through, |ceiling| through.min(ceiling));
         let mut changes = SmallVec::<[Changes; 2]>::new();
         for slot in &mut self.slots {
@@ -410,11 +453,11 @@ impl<S: ChannelShape> Channel<S> {
 
     /// The position of the next checkpoint, if one is both possible and worth sending.
     fn next_checkpoint(&self) -> Option<Position> {
-        let positions = self.members().map(Slot::complete);
+        let positions = self.completed();
         let position =
             if planted!("checkpoint-passes-a-member") { positions.max() } else { positions.min() }?;
         // A new shape whose lane is always a moment behind the members' would otherwise never join.
-        let can_join = |slot: &&Slot<S>| {
+        let can_join = |slot: &Slot<S>| {
             slot.standing == Standing::Joining
                 && slot.is_current()
                 && slot.complete() >= slot.earliest.max(self.floor).max(self.cursor)
@@ -422,8 +465,8 @@ impl<S: ChannelShape> Channel<S> {
         let position = self
             .slots
             .iter()
-            .filter(can_join)
-            .map(Slot::complete)
+            .filter(|slot| can_join(slot))
+            .map(|slot| slot.complete())
             .chain(self.ceiling)
             .fold(position, Position::min);
         let is_whole = position >= self.floor || planted!("checkpoint-inside-a-transaction");
@@ -437,16 +480,16 @@ impl<S: ChannelShape> Channel<S> {
 
     /// Whether there is something to send as soon as the slowest shape has advanced.
     fn is_waiting(&self) -> bool {
-        self.owes_checkpoint || self.was_behind || self.slots.iter().any(Slot::is_waiting_for_others)
+        self.owes_checkpoint || self.was_behind || self.slots.iter().any(|slot| slot.is_waiting_for_others())
     }
 
     /// Has the channel woken when the shapes that are held up have advanced, even if that brings them no events.
     fn watch_shapes_short_of(&mut self, frontier: Position) {
-        let (goal, slowest) = (self.waits.goal, self.members().map(Slot::complete).min());
+        let (goal, slowest) = (self.waits.goal, self.completed().min());
         let needs_others =
             |slot: &Slot<S>| slot.is_waiting_for_others() && slot.live_short_of(goal).is_none();
         if slowest.is_none_or(|slowest| slowest >= goal)
-            && (self.owes_checkpoint || self.was_behind || self.slots.iter().any(needs_others))
+            && (self.owes_checkpoint || self.was_behind || self.slots.iter().any(|slot| needs_others(slot)))
         {
             self.waits.aim_for(frontier);
         }
@@ -455,6 +498,12 @@ impl<S: ChannelShape> Channel<S> {
             let is_slowest = slot.standing == Standing::Joining || Some(slot.complete()) == slowest;
             Some((slot.live_short_of(goal)?, is_slowest))
         });
+        let scopes = self.resting.scopes().filter(|scope| scope.progress().complete() < goal);
+        let feeds = feeds.chain(scopes.map(|scope| (scope, Some(scope.progress().complete()) == slowest)));
         self.waits.watch(feeds, self.serve.front().earlier_frontier(), &self.wakeup);
     }
+}
+
+fn insert_by_id<S: ChannelShape>(slots: &mut Slots<S>, slot: Box<Slot<S>>) {
+    slots.insert(slots.partition_point(|other| other.id < slot.id), slot);
 }

@@ -177,7 +177,7 @@ pub(super) struct Slot<S: ChannelShape> {
     pub earliest: Position,
     pub handle: Option<Handle>,
     /// The handle that the client must not be given again.
-    pub expired_handle: Option<Handle>,
+    expired_handle: Option<Box<Handle>>,
     /// Whether it reads its scope's subscription, and has none of its own.
     pub is_derived: bool,
     source: Source<S::Error>,
@@ -200,7 +200,7 @@ impl<S: ChannelShape> Slot<S> {
             standing,
             earliest: offset,
             handle: client.handle,
-            expired_handle: client.expired_handle,
+            expired_handle: client.expired_handle.map(Box::new),
             is_derived: false,
             listener: None,
             path_change: PathChange::default(),
@@ -254,6 +254,10 @@ impl<S: ChannelShape> Slot<S> {
         Poll::Ready(Ok(()))
     }
 
+    pub fn expired_handle(&self) -> Option<Handle> {
+        self.expired_handle.as_deref().copied()
+    }
+
     /// A handle that is being admitted is prolonged when that ends.
     pub fn prolong(&mut self) {
         if let Some(handle) = self.handle.filter(|_| !matches!(self.source, Source::Admission(_))) {
@@ -265,9 +269,10 @@ impl<S: ChannelShape> Slot<S> {
     }
 
     pub fn advance_path_change(&mut self, serve: &Serve, wakeup: &Arc<Wakeup>) {
+        let expired_handle = self.expired_handle();
         if let (Source::Feed(feed), Some(handle), None) = (&mut self.source, &mut self.handle, &self.unsent)
             && self.standing == Standing::Member
-            && self.path_change.advance(serve, feed, handle, self.expired_handle)
+            && self.path_change.advance(serve, feed, handle, expired_handle)
         {
             self.listener = Some(feed.listen(wakeup));
             self.note_new_handle();
@@ -312,7 +317,7 @@ impl<S: ChannelShape> Slot<S> {
     }
 
     fn admission(&self, received: Received) -> BoxFuture<'static, Result<Admitted, S::Error>> {
-        let (handle, expired_handle) = (self.handle, self.expired_handle);
+        let (handle, expired_handle) = (self.handle, self.expired_handle());
         self.shape.admit(Resumption { received, handle, expired_handle })
     }
 
@@ -329,6 +334,20 @@ impl<S: ChannelShape> Slot<S> {
         };
         self.unsent = Changes::of(self.id, feed, events);
         (self.progress, self.is_drained) = (feed.progress().clone(), is_newest);
+    }
+
+    /// Its feed, if it is a member that has sent all that its subscription had.
+    pub fn idle_feed(&self) -> Option<&Feed> {
+        let Source::Feed(feed) = &self.source else { return None };
+        let is_idle = self.is_drained && self.unsent.is_none() && self.path_change.is_idle();
+        (is_idle && self.standing == Standing::Member).then_some(feed)
+    }
+
+    /// [`Feed::pass_over`], for a slot that has been idle.
+    pub fn pass_over(&mut self, position: Position) {
+        let Source::Feed(feed) = &mut self.source else { unreachable!("an idle slot has its feed") };
+        feed.pass_over(position);
+        self.progress = feed.progress().clone();
     }
 
     pub fn take_through(&mut self, position: Position) -> Option<Changes> {

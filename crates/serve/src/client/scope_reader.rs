@@ -31,19 +31,21 @@ impl<'a> ScopeReader<'a> {
         ScopeReader { client, narrowed, fuel: client.front.scheduler.fuel(client.payer(), priority) }
     }
 
-    async fn ask<T: Send + 'static>(
+    async fn ask<T>(
         &self,
         at: Position,
-        question: impl Fn(&Engine, SubscriptionId) -> Result<T, Unanswered> + Clone + Send + 'static,
+        question: impl Fn(&Engine, SubscriptionId) -> Result<T, Unanswered>,
     ) -> Result<T, Stop> {
         let Narrowed { host, scope_name, .. } = self.narrowed;
         self.client.reach(at).await?;
         for _ in 0..HYDRATIONS {
-            let (scope, question) = (self.client.shared.clone(), question.clone());
-            let ask = host
-                .node
-                .with_state(move |state| scope.is_open().map(|()| question(&state.engine, scope.id)));
-            match self.client.front.hearing.unless_let_go(ask).await? {
+            self.client.front.hearing.keeps_clients()?;
+            // The driver is on this thread, and holds the lock only while it runs.
+            let answer = {
+                let (scope, state) = (&self.client.shared, host.node.state.read());
+                scope.is_open().map(|()| question(&state.engine, scope.id))
+            };
+            match answer? {
                 Ok(answer) => return Ok(answer),
                 Err(Unanswered::NotHydrated) => drop(Box::pin(self.client.hold_views(at)).await?),
                 Err(Unanswered::FilterFailed(_)) => return Err(Stop::GivesUp("scope_failed")),
@@ -120,10 +122,10 @@ impl Source for ScopeReader<'_> {
     }
 
     async fn admits(&self, at: Position, rows: Vec<(Row, Option<Group>)>) -> Result<Vec<bool>, Stop> {
-        let (rows, mut verdicts) = (Arc::new(rows), Vec::new());
+        let mut verdicts = Vec::new();
         while verdicts.len() < rows.len() {
-            let (rows, done) = (rows.clone(), verdicts.len());
-            let question = move |engine: &Engine, scope| {
+            let done = verdicts.len();
+            let question = |engine: &Engine, scope| {
                 engine.admits(scope, at, rows[done..].iter().map(|(row, group)| (row, group.as_ref())))
             };
             verdicts.extend(self.ask(at, question).await?);

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use sv_engine::{Candidate, Event, Progress};
-use sv_lens::Advanced;
+use sv_lens::{Advanced, Guard};
 use sv_model::{Position, Priority};
 
 use super::{Feed, Step, Until};
@@ -62,6 +62,29 @@ impl Feed {
             return None;
         };
         (taken > 0).then(|| step.narrowed_to(taken, events))
+    }
+
+    /// What a change must pass to concern it. It is `None` unless this is a live lens that has nothing to do until one does, or
+    /// until its scope is [alerted](crate::shared::Shared::alert).
+    pub(crate) fn guard(&self) -> Option<Guard> {
+        let narrowed = self
+            .client
+            .narrowed
+            .as_ref()
+            .filter(|_| self.live_position().is_some() && self.due().is_none())?;
+        narrowed.is_open(&self.client.shared).is_ok().then(|| narrowed.lens.guard())
+    }
+
+    /// The feed of its whole scope, at the same place.
+    pub(crate) fn of_scope(&self) -> Feed {
+        let (client, progress, drained_at) =
+            (self.client.scope(), self.progress.clone(), self.drained_at.clone());
+        Feed { client, progress, drained_at, catching_up: None, memory: None, ..*self }
+    }
+
+    /// Goes on after a position, up to which no change has passed its [guard](Feed::guard).
+    pub(crate) fn pass_over(&mut self, position: Position) {
+        self.progress = Progress::Through(position.max(self.progress.complete()));
     }
 
     /// The lens's part of a step in the scope's stream, or `None` if the feed has become that of the query's own subscription.

@@ -1,9 +1,13 @@
 //! What a narrowed query costs, and when it gets a subscription of its own. The simulation's `screens` checks its answers.
 
+use std::sync::Arc;
+
+use futures::FutureExt;
 use sv_engine::LATEST;
 use sv_model::{Position, Row};
-use sv_serve::{Config, Feed, Operation, Refusal, Serve, Subscription};
+use sv_serve::{Channel, Config, Feed, Operation, Refusal, Serve, Subscription, Update};
 
+use crate::channels::{synced, tasks};
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, put, visible_to};
 use crate::world::{shape, values};
 
@@ -143,4 +147,48 @@ async fn a_query_that_many_clients_of_a_crowded_shape_open_gets_one_subscription
         clients.push(screen(&serve, 1, "assignee + 0 < 0").await);
     }
     assert_eq!(serve.status().subscriptions, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_of_the_newest_rows_reads_once_however_many_enter_it() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    world.commit((0..50).map(|task| put(TASKS, task, 7, 1)));
+    let serve = world.serve(Config { cached_row_bytes: 0, ..with_lenses() }).await;
+    let (_, mut feed) = open(&screen(&serve, 1, "assignee + 0 = 1 ORDER BY id DESC LIMIT 50").await).await;
+    world.0.lock().reads = 0;
+    for task in 50..300 {
+        let changes = changes_through(&mut feed, world.commit([put(TASKS, task, 7, 1)])).await.unwrap();
+        assert_eq!(changes, [(Operation::Delete, task - 50), (Operation::Insert, task)]);
+    }
+    assert_eq!(world.0.lock().reads, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_that_rest_in_a_channel_hear_of_a_row_that_comes_or_goes_and_share_its_message() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    let serve = world.serve(with_lenses()).await;
+    let mut channel = Channel::open(&serve).unwrap();
+    let filters = (0..100).map(|assignee| format!("assignee = {assignee}"));
+    for (id, filter) in (0..).zip(["true".into()].into_iter().chain(filters)) {
+        let text = format!("{} NARROWED BY {filter} ORDER BY id LIMIT 5", visible_to(1));
+        channel.resume(id, tasks(&serve, &text), synced(&serve, &text).await);
+    }
+    channel.next().await.unwrap();
+    assert!((0..=100).all(|id| channel.is_derived(id)));
+    for assignee in 0..100 {
+        assert!(channel.next().now_or_never().is_none());
+        let position = world.commit([put(TASKS, 1, 7, assignee.into())]);
+        let Ok(Update::Changes(changes, Some(checkpoint))) = channel.next().await else { panic!() };
+        let heard = Vec::from_iter(changes.iter().map(|it| (it.id, it.events()[0].operation)));
+        let expected = match assignee {
+            0 => vec![(0, Operation::Insert), (1, Operation::Insert)],
+            _ => {
+                vec![(0, Operation::Update), (assignee, Operation::Delete), (assignee + 1, Operation::Insert)]
+            }
+        };
+        assert_eq!((heard, checkpoint.position), (expected, position));
+        assert!(Arc::ptr_eq(&changes[0].events()[0].candidate, &changes[1].events()[0].candidate));
+    }
 }

@@ -1,11 +1,13 @@
-//! The CPU time that a node takes to open a query on a channel, and to resume one that another node has served:
-//! `cargo bench -p sv-http -- USERS [lenses]`. The log and the store are the tests' stand-ins, and hold almost no rows.
+//! The CPU time that a node takes to open a query on a channel, to deliver a change to a channel of twelve, and to resume a
+//! query that another node has served: `cargo bench -p sv-http -- USERS`. The log and the store are the tests' stand-ins.
 
 #[path = "../../serve/tests/serve/world.rs"]
 #[expect(dead_code, unused_imports, reason = "the tests use the rest")]
 mod world;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cap::Cap;
@@ -16,6 +18,8 @@ use serde_json::{Value, json};
 use sv_http::{
     Access, Config, Keys, LoadedShapes, LocalChannel, LocalChannels, ShapesInForce, Tokens, Upstream, Workers,
 };
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 use world::World;
 
 #[global_allocator]
@@ -37,27 +41,54 @@ const SHAPES: &str = r#"
     params = [{ claim = "org" }]
 "#;
 
+const TEAM: u32 = 20;
+const PROJECTS_OF_TEAM: u32 = 10;
+const TASKS_OF_TEAM: u32 = 400;
+
 fn urls(user: u32) -> Vec<String> {
-    let (a, b) = ((user % 97).to_string(), format!("{{1,{user}}}"));
-    let queries: [&[(&str, &str)]; 6] = [
-        &[("where", "project_id = $1"), ("params[1]", &a)],
-        &[("where", "id = $1"), ("params[1]", &a), ("include", r#"{"project":{}}"#)],
-        &[("where", "assignee_id = $1 AND status = ANY($2)"), ("params[1]", &a), ("params[2]", &b)],
-        &[("order_by", "due DESC"), ("limit", "50")],
-        &[("where", "(due, id) < ($1, $1)"), ("params[1]", &a), ("order_by", "due DESC"), ("limit", "50")],
-        &[
-            ("where", "priority >= $1"),
-            ("params[1]", &a),
-            ("group_by", "status"),
-            ("select", "count(*) AS n"),
-        ],
+    let team = user / TEAM;
+    let project = |step: u32| (team * PROJECTS_OF_TEAM + (user + step) % PROJECTS_OF_TEAM).to_string();
+    let task = |step: u32| (team * TASKS_OF_TEAM + (user * 7 + step) % TASKS_OF_TEAM).to_string();
+    let (me, status) = (user.to_string(), (user % 5).to_string());
+    let (newest, urgent) =
+        ([("order_by", "due DESC"), ("limit", "50")], [("order_by", "priority"), ("limit", "50")]);
+    let (counts, related) =
+        ([("group_by", "status"), ("select", "count(*) AS n")], [("include", r#"{"project":{}}"#)]);
+    let queries: [(&str, &[&str], &[_]); 12] = [
+        ("", &[], &newest),
+        ("id = $1", &[&task(0)], &[]),
+        ("id = $1", &[&task(1)], &related),
+        ("project_id = $1", &[&project(0)], &[]),
+        ("assignee_id = $1 AND status = ANY($2)", &[&me, "{1,2}"], &[]),
+        ("project_id = $1", &[&project(1)], &newest),
+        ("project_id = $1 AND status = $2", &[&project(2), &status], &urgent),
+        ("assignee_id = $1", &[&me], &urgent),
+        ("status = $1", &[&status], &newest),
+        ("priority >= $1", &[&status], &urgent),
+        ("project_id = $1", &[&project(3)], &counts),
+        ("assignee_id = $1 AND priority >= $2", &[&me, "1"], &counts),
     ];
-    let encoded = |pairs| form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish();
-    queries.map(|pairs| format!("/v1/shapes/tasks?{}", encoded(pairs))).into()
+    let url = |(filter, values, form): (&str, &[&str], &[(&str, &str)])| {
+        let values = (1..).zip(values).map(|(number, value)| (format!("params[{number}]"), value));
+        let mut url = form_urlencoded::Serializer::new(String::new());
+        url.extend_pairs((!filter.is_empty()).then_some(("where", filter)));
+        format!("/v1/shapes/tasks?{}", url.extend_pairs(values).extend_pairs(form).finish())
+    };
+    queries.map(url).into()
+}
+
+fn task(id: u32, due: u32) -> (u32, i64, Option<world::Values>) {
+    let team = id / TASKS_OF_TEAM;
+    let (project, assignee) = (team * PROJECTS_OF_TEAM + id % PROJECTS_OF_TEAM, team * TEAM + id / 3 % TEAM);
+    row(0, id, [project, assignee, (id / 7 + due / 64) % 5, id / 11 % 5, due])
+}
+
+fn row<const N: usize>(table: u32, id: u32, values: [u32; N]) -> (u32, i64, Option<world::Values>) {
+    (table, id.into(), Some(values.map(|value| Some(value.into())).into()))
 }
 
 fn token(user: u32) -> String {
-    let claims = json!({ "sub": user.to_string(), "org": user % 10, "iat": 1, "exp": u32::MAX });
+    let claims = json!({ "sub": user.to_string(), "org": 1, "iat": 1, "exp": u32::MAX });
     let key = jsonwebtoken::EncodingKey::from_secret(SECRET.as_bytes()).unwrap();
     jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap()
 }
@@ -96,7 +127,7 @@ fn config() -> Config {
 }
 
 /// A user's channel, and what the client would send to resume each of its queries.
-struct Screen(#[expect(dead_code, reason = "it keeps the queries open")] LocalChannel, Vec<Value>);
+struct Screen(LocalChannel, Vec<Value>);
 
 /// Sends the frames, and reads until every query has joined a checkpoint.
 async fn open(node: &LocalChannels, frames: &[String], mut entries: Vec<Value>) -> Screen {
@@ -115,13 +146,45 @@ async fn open(node: &LocalChannels, frames: &[String], mut entries: Vec<Value>) 
     Screen(channel, entries)
 }
 
+fn seconds() -> f64 {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap().as_secs_f64()
+}
+
+/// Edits tasks all over the table, thirty in a batch, and prints what it has cost to tell one channel of one edit.
+async fn deliver(world: &World, screens: Vec<Screen>) {
+    let (tasks, heard) = (screens.len() as u32 / TEAM * TASKS_OF_TEAM, Arc::new(AtomicUsize::new(0)));
+    let mut clients = JoinSet::new();
+    for Screen(mut channel, _) in screens {
+        let heard = heard.clone();
+        clients.spawn(async move {
+            while let Some(frame) = channel.from_node.next().await {
+                heard.fetch_add(frame.starts_with(r#"{"type":"checkpoint""#).into(), Relaxed);
+            }
+            drop(channel);
+        });
+    }
+    let (began, edits) = (seconds(), Vec::from_iter(0..tasks / 3));
+    for batch in edits.chunks(30) {
+        world.commit_each(
+            batch.iter().map(|edit| task(edit.wrapping_mul(2_654_435_761) % tasks, tasks + edit)),
+        );
+        sleep(Duration::from_millis(10)).await;
+    }
+    let deliveries = edits.len() * TEAM as usize;
+    let micros = (seconds() - began) * 1e6 / deliveries as f64;
+    println!("delivery: {micros:.1} µs for each of {deliveries}, in {} checkpoints", heard.load(Relaxed));
+}
+
 /// Opens a screen for each user in turn, and prints what a query has cost.
-async fn measure(what: &str, node: &LocalChannels, clients: Vec<(Vec<String>, Vec<Value>)>) -> Vec<Screen> {
-    let seconds = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap().as_secs_f64();
+async fn measure(
+    what: &str,
+    node: &LocalChannels,
+    mut clients: Vec<(Vec<String>, Vec<Value>)>,
+) -> Vec<Screen> {
     let (queries, mut screens) = (clients.iter().map(|it| it.1.len()).sum::<usize>() as f64, Vec::new());
     let (began, heap) = (seconds(), HEAP.allocated() as f64);
-    for (frames, entries) in &clients {
-        screens.push(open(node, frames, entries.clone()).await);
+    for (frames, entries) in &mut clients {
+        screens.push(open(node, frames, std::mem::take(entries)).await);
     }
     let (micros, bytes) = ((seconds() - began) * 1e6 / queries, (HEAP.allocated() as f64 - heap) / queries);
     println!(
@@ -139,6 +202,10 @@ async fn main() {
         ("team_projects", &["id", "team_id", "project_id"]),
         ("members", &["id", "team_id", "user_id"]),
     ]);
+    let (teams, projects) = (users / TEAM, 0..users / TEAM * PROJECTS_OF_TEAM);
+    world.commit((0..teams * TASKS_OF_TEAM).map(|id| task(id, id)));
+    world.commit(projects.flat_map(|id| [row(1, id, [1]), row(2, id, [id / PROJECTS_OF_TEAM, id])]));
+    world.commit((0..users).map(|id| row(3, id, [id / TEAM, id])));
     let (first, second) = (node(&world).await, node(&world).await);
     let adding = (0..users).map(|user| {
         let entry = |(id, url)| json!({ "type": "add", "id": id, "url": url, "offset": "-1" });
@@ -153,5 +220,10 @@ async fn main() {
             entries.clone(),
         )
     });
-    measure("resume", &second, resuming.collect()).await;
+    let resuming = Vec::from_iter(resuming);
+    drop(measure("resume on a node that lacks the scope", &second, resuming.clone()).await);
+    sleep(Duration::from_millis(10)).await;
+    drop(measure("resume", &second, resuming).await);
+    drop(second);
+    deliver(&world, screens).await;
 }
