@@ -4,6 +4,8 @@
 //! a node agrees to only one share at a time. So nobody moves while all are late, and many late nodes cannot swamp the few
 //! that are not. Nodes that are on time send no messages.
 //!
+//! A node that is stopping hands over its clients in the same way, and one that has just started asks for its share.
+//!
 //! No node knows the load balancer. So one that has had no new client lately agrees only to a few shares, on trial.
 
 use std::convert::Infallible;
@@ -27,6 +29,14 @@ const TRIAL_SHARES: u32 = 4;
 const TRIAL_PAUSE: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 5;
 
+/// Any node takes so many clients at once, and a difference of so many is not worth evening out.
+const FEW: usize = 256;
+/// A node that is stopping waits this long for an offer, and this long for all its shares to go.
+const LEAVING_TIMES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(19)];
+/// A new node asks for shares until so many answers in a row have brought none, and for this long at most.
+const MOST_REFUSALS: u32 = 40;
+const EVENING_TIME: Duration = Duration::from_secs(120);
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Consent {
     Withheld = 0,
@@ -38,11 +48,12 @@ pub enum Consent {
 /// The way to the other nodes that have this one's role.
 #[async_trait]
 pub trait Offers: Send + Sync {
-    /// Answers other nodes until it is dropped. `agrees` says whether this one takes a share now.
-    async fn offer(&self, agrees: &mut (dyn FnMut() -> Consent + Send)) -> Infallible;
+    /// Answers other nodes until it is dropped. `agrees` says whether a share is to move now, and is given the
+    /// asker's number of clients.
+    async fn offer(&self, agrees: &mut (dyn FnMut(usize) -> Consent + Send)) -> Infallible;
 
     /// Asks any one node that is offering. It is `None` if there is none.
-    async fn ask(&self) -> Option<Consent>;
+    async fn ask(&self, clients: usize) -> Option<Consent>;
 }
 
 #[derive(Clone, Copy)]
@@ -119,6 +130,7 @@ pub struct Relief(Mutex<Decision>);
 struct Decision {
     is_outdone: bool,
     shares_due: usize,
+    leaving_since: Option<Instant>,
 }
 
 impl Relief {
@@ -132,14 +144,70 @@ impl Relief {
         std::mem::take(&mut self.0.lock().shares_due)
     }
 
+    fn is_leaving(&self) -> bool {
+        self.0.lock().leaving_since.is_some()
+    }
+
+    /// A node that is stopping calls it with the number of its clients, and gives them up a share at a time until it is false.
+    pub fn hand_over(&self, clients: usize) -> bool {
+        let mut decision = self.0.lock();
+        let limit = LEAVING_TIMES[usize::from(decision.is_outdone)];
+        clients > FEW && decision.leaving_since.get_or_insert_with(Instant::now).elapsed() < limit
+    }
+
+    /// Takes this node's share of the others' clients, and gives shares to the nodes that start later.
+    ///
+    /// It asks only at first. A difference that arises later is the load balancer's choice, and closing connections would not
+    /// change that.
+    pub async fn even_out(
+        &self,
+        offers: &dyn Offers,
+        own: impl Fn() -> Punctuality,
+        clients: impl Fn() -> usize + Sync,
+    ) -> Infallible {
+        let mut gives = |theirs: usize| {
+            let has_more = clients() > theirs.saturating_add(theirs / 8 + FEW);
+            self.0.lock().shares_due += usize::from(has_more);
+            if has_more { Consent::Given } else { Consent::Withheld }
+        };
+        let take = async {
+            let (mut began, mut refusals, mut counts) = (None, 0, Vec::new());
+            while refusals < MOST_REFUSALS && began.is_none_or(|it: Instant| it.elapsed() < EVENING_TIME) {
+                sleep(ROUND / 5).await;
+                let Punctuality { lag, is_healthy, .. } = own();
+                if !is_healthy || lag >= ON_TIME || self.is_leaving() {
+                    continue;
+                }
+                began.get_or_insert_with(Instant::now);
+                if timeout(ANSWER_TIMEOUT, offers.ask(clients())).await != Ok(Some(Consent::Given)) {
+                    refusals += 1;
+                    continue;
+                }
+                refusals = 0;
+                counts.push(clients());
+                sleep(ROUND * 4 / 5).await;
+                // The load balancer is sending them elsewhere.
+                let earlier = counts.iter().nth_back(ARRIVAL_TIME.div_duration_f32(ROUND) as usize);
+                if earlier.is_some_and(|earlier| clients() < earlier + FEW / 32) {
+                    break;
+                }
+            }
+        };
+        tokio::join!(biased; offers.offer(&mut gives), take).0
+    }
+
     pub async fn run(&self, offers: &dyn Offers, own: impl Fn() -> Punctuality) -> Infallible {
+        let own = || match self.is_leaving() {
+            true => Punctuality { lag: 2 * LATE, is_healthy: false, last_arrival: None },
+            false => own(),
+        };
         let consents = Mutex::new(Consents::default());
         let can_help = || {
             let (Punctuality { lag, is_healthy, last_arrival }, mut consents) = (own(), consents.lock());
             consents.note(last_arrival);
             is_healthy && lag < ON_TIME && !consents.is_out_of_reach()
         };
-        let mut agrees = || consents.lock().answer();
+        let mut agrees = |_| consents.lock().answer();
         loop {
             let stays_able = async {
                 while can_help() {
@@ -160,7 +228,7 @@ impl Relief {
         let (mut since, mut lag) = (Instant::now(), own().lag);
         while lag > LATE {
             sleep(ROUND).await;
-            let answer = timeout(ANSWER_TIMEOUT, offers.ask()).await.ok().flatten();
+            let answer = timeout(ANSWER_TIMEOUT, offers.ask(0)).await.ok().flatten();
             let (before, elapsed) = (std::mem::replace(&mut lag, own().lag), since.elapsed());
             since = Instant::now();
             // A node that is quickly catching up, as after a pause, will soon serve its clients better than a move would.

@@ -31,7 +31,7 @@ use crate::transport::body::Body;
 const QUEUE_TIME: Duration = Duration::from_secs(5);
 /// A page's rows may be dropped once its client has kept them waiting for this long in all.
 const SLOW: Duration = Duration::from_secs(1);
-const NO_MEMORY: Refusal = Refusal::Unavailable("too many first syncs are under way");
+pub const NO_MEMORY: Refusal = Refusal::Unavailable("too many first syncs are under way");
 const CHANGED: Refusal = Refusal::Unavailable("the page has changed since it was first read");
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
 

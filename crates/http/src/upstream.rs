@@ -41,6 +41,14 @@ impl Upstream {
         }
     }
 
+    /// How many channels and requests this node's own sockets have.
+    pub fn conversations(&self) -> usize {
+        match self {
+            Upstream::Workers(workers) => workers.conversations(),
+            Upstream::Edge(edge) => edge.conversations(),
+        }
+    }
+
     pub fn epoch(&self) -> Option<Epoch> {
         match self {
             Upstream::Workers(workers) => workers.serve().epoch(),

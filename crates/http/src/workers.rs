@@ -69,6 +69,11 @@ impl Workers {
         self.links[(hash >> 32) as usize % self.links.len()].0.attach(hash)
     }
 
+    /// Those of this process's own sockets.
+    pub(crate) fn conversations(&self) -> usize {
+        self.links.iter().map(|(link, _)| link.conversations()).sum()
+    }
+
     pub(crate) fn peer(&self) -> Peer {
         peer(self.shared.clone())
     }

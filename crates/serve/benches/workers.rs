@@ -70,7 +70,7 @@ impl Node {
         world.commit((0..PROJECTS).flat_map(|id| [put(0, id, id, 0), put(1, id, id % (USERS / team), id)]));
         world.commit((0..USERS).map(|id| put(2, id, id / team, id)));
         let config = Config::default().with_workers(count);
-        let node = world.serve(Config { silence: Duration::MAX, worker_subscriptions: 0, ..config }).await;
+        let node = world.serve(Config { silence: Duration::MAX, worker_queries: 0, ..config }).await;
         let workers = Vec::from_iter((0..count as u64).map(|hash| (node.place(hash), Arc::default())));
         assert!(workers.iter().map(|(worker, _)| worker.worker()).eq(0..count));
         Node { world, workers }

@@ -56,8 +56,9 @@ pub struct Config {
     pub tuning: Tuning,
     /// The most workers that the node may have.
     pub workers: usize,
-    /// Another worker is started once each of `n` has `n` times this many subscriptions, or is busy for half of its time.
-    pub worker_subscriptions: usize,
+    /// Another worker is started once each of `n` has `n` times this many subscriptions and narrowed queries, or has long
+    /// been busy for half of its time.
+    pub worker_queries: usize,
     /// Whether each worker has a thread. By default all are tasks of the caller's runtime, which a test with a paused clock
     /// needs. A real node has [`Config::with_workers`].
     pub has_threads: bool,
@@ -89,7 +90,7 @@ impl Default for Config {
             silence: Duration::from_secs(6),
             tuning,
             workers: 1,
-            worker_subscriptions: 4000,
+            worker_queries: 10_000,
             has_threads: false,
         }
     }

@@ -11,6 +11,11 @@ use sv_engine::{SubscriptionId, TICK};
 use sv_model::{Position, TableName};
 use tokio::time::Instant;
 
+use crate::refusal::Refusal;
+
+/// A first sync is refused so while the node is late. A channel's new query waits instead.
+pub const TOO_BUSY: Refusal = Refusal::Unavailable("this node is too busy to begin another query");
+
 /// A node that is this far behind is overloaded, and a subscription is stalled.
 const LIMIT: Duration = Duration::from_secs(5);
 /// A node that is this far behind puts live changes before all other work.

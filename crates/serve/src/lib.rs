@@ -81,7 +81,7 @@ pub use config::Config;
 pub use feed::Feed;
 pub use front::PROMISED_DELAY;
 pub use kept_shape::{Dictionaries, KeptShape};
-pub use lag::{Lag, Overload, Stall};
+pub use lag::{Lag, Overload, Stall, TOO_BUSY};
 pub use named_shapes::{ShapesJudge, WITHDRAWN};
 pub use path_change::PathChange;
 pub use per_plan::PerPlan;

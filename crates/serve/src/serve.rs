@@ -119,6 +119,16 @@ impl Serve {
         self.nodes().map(Node::lag).reduce(Lag::with).expect("there is a worker")
     }
 
+    /// For how many percent of the last second the node's workers have been at work, on average.
+    pub fn load(&self) -> u8 {
+        (100.0 * self.workers.load()) as u8
+    }
+
+    /// How long a client that arrives now waits for its turn, on the worst of the node's workers.
+    pub fn queue_time(&self) -> std::time::Duration {
+        self.workers.iter().map(|worker| worker.arrivals.queue_time()).max().unwrap_or_default()
+    }
+
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,
     /// since the other nodes may be just as busy.
     pub fn overload(&self) -> Option<Overload> {

@@ -186,6 +186,12 @@ impl HealthCheck {
         self.relief.take_shares_due() + self.relief_from_waits.take_shares_due()
     }
 
+    /// [`Relief::hand_over`].
+    pub fn hand_over(&self) -> bool {
+        self.cluster.is_some()
+            && self.relief.hand_over(self.roles.upstream().map_or(0, Upstream::conversations))
+    }
+
     /// For how long this node has had an obstacle.
     fn obstructed_for(&self) -> Duration {
         let ingest = self.ingest.lock().clone();
@@ -290,7 +296,8 @@ impl HealthCheck {
         let (Some(upstream), Some(ClusterView { nats, .. })) = (self.roles.upstream(), &self.cluster) else {
             return;
         };
-        let [offers, offers_for_waits] = [if upstream.edge().is_some() { "edge" } else { "serve" }, "waits"]
+        let role = if upstream.edge().is_some() { "edge" } else { "serve" };
+        let [offers, offers_for_waits, offers_to_newcomers] = [role, "waits", &format!("new-{role}")]
             .map(|group| NatsOffers::new(nats.client(), nats.prefix(), group));
         let last_arrival = Mutex::new(None);
         let own = || {
@@ -300,6 +307,7 @@ impl HealthCheck {
             let (engine, behind_leader) =
                 (upstream.serve().map(Serve::lag).unwrap_or_default(), self.delay.lock().behind_leader);
             let lag = engine.of_node().max(behind_leader).max(self.obstructed_for());
+            let lag = lag.max(upstream.serve().map(Serve::queue_time).unwrap_or_default());
             Punctuality { lag, is_healthy: self.verdict().is_ok(), last_arrival: *last_arrival.lock() }
         };
         let of_clients = || {
@@ -310,7 +318,8 @@ impl HealthCheck {
         };
         tokio::join!(
             self.relief.run(&offers, own),
-            self.relief_from_waits.run(&offers_for_waits, of_clients)
+            self.relief_from_waits.run(&offers_for_waits, of_clients),
+            self.relief.even_out(&offers_to_newcomers, own, || upstream.conversations()),
         );
     }
 

@@ -206,6 +206,10 @@ impl sv_http::Node for Node {
         self.running.get().map_or(0, |running| running.health.take_shares_due())
     }
 
+    fn hand_over(&self) -> bool {
+        self.running.get().is_some_and(|running| running.health.hand_over())
+    }
+
     fn status(&self) -> BoxFuture<'static, serde_json::Value> {
         let roles = self.running.get().map(|running| running.roles.clone()).unwrap_or_default();
         let status = status::of(roles, self.health());

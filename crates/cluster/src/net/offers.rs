@@ -22,19 +22,21 @@ impl NatsOffers {
 
 #[async_trait]
 impl Offers for NatsOffers {
-    async fn offer(&self, agrees: &mut (dyn FnMut() -> Consent + Send)) -> Infallible {
+    async fn offer(&self, agrees: &mut (dyn FnMut(usize) -> Consent + Send)) -> Infallible {
         let subscribed = self.client.queue_subscribe(self.subject.clone(), "offers".into()).await;
         let mut questions = stream::iter(subscribed).flatten();
         while let Some(question) = questions.next().await {
             if let Some(reply) = question.reply {
-                _ = self.client.publish(reply, vec![agrees() as u8].into()).await;
+                let clients = question.payload.first_chunk().map_or(0, |it| u32::from_be_bytes(*it));
+                _ = self.client.publish(reply, vec![agrees(clients as usize) as u8].into()).await;
             }
         }
         std::future::pending().await
     }
 
-    async fn ask(&self) -> Option<Consent> {
-        let answer = self.client.request(self.subject.clone(), Bytes::new()).await.ok()?.payload;
+    async fn ask(&self, clients: usize) -> Option<Consent> {
+        let question = Bytes::copy_from_slice(&(clients as u32).to_be_bytes());
+        let answer = self.client.request(self.subject.clone(), question).await.ok()?.payload;
         let consent = [Consent::Given, Consent::OnTrial].into_iter().find(|it| answer[..] == [*it as u8]);
         Some(consent.unwrap_or(Consent::Withheld))
     }

@@ -13,21 +13,23 @@ use tokio::time::{Instant, sleep};
 use crate::placement::SECOND;
 
 #[derive(Default)]
-struct Board(Mutex<Vec<mpsc::UnboundedSender<oneshot::Sender<Consent>>>>);
+struct Board(Mutex<Vec<mpsc::UnboundedSender<Question>>>);
+type Question = (usize, oneshot::Sender<Consent>);
 
 #[async_trait]
 impl Offers for Board {
-    async fn offer(&self, agrees: &mut (dyn FnMut() -> Consent + Send)) -> Infallible {
+    async fn offer(&self, agrees: &mut (dyn FnMut(usize) -> Consent + Send)) -> Infallible {
         let (sender, mut questions) = mpsc::unbounded_channel();
         self.0.lock().push(sender);
         loop {
-            _ = questions.recv().await.unwrap().send(agrees());
+            let (clients, reply) = questions.recv().await.unwrap();
+            _ = reply.send(agrees(clients));
         }
     }
 
-    async fn ask(&self) -> Option<Consent> {
+    async fn ask(&self, clients: usize) -> Option<Consent> {
         let (question, answer) = oneshot::channel();
-        self.0.lock().iter().find(|offer| !offer.is_closed())?.send(question).ok()?;
+        self.0.lock().iter().find(|offer| !offer.is_closed())?.send((clients, question)).ok()?;
         answer.await.ok()
     }
 }
@@ -124,5 +126,62 @@ async fn clients_that_wait_move_only_to_a_node_that_has_many_on_time() {
             () = sleep(10 * SECOND + SECOND / 4) => {}
         }
         assert_eq!((waiting.take_shares_due(), waiting.is_outdone()), expected);
+    }
+}
+
+fn on_time() -> Punctuality {
+    Punctuality { lag: Duration::ZERO, is_healthy: true, last_arrival: Some(Instant::now()) }
+}
+
+/// The clients of an old node and of a new one after a minute, and how many were disconnected. The load balancer sends the
+/// new node so many tenths of those.
+async fn after_a_start(clients: usize, tenths: usize) -> ([usize; 2], usize) {
+    let (board, counts) = (Board::default(), Mutex::new([clients, 0]));
+    let ([old, new], mut closed) = (<[Relief; 2]>::default(), 0);
+    let reconnect = async {
+        for _ in 0..600 {
+            sleep(SECOND / 10).await;
+            let counts = &mut *counts.lock();
+            let share = old.take_shares_due() * counts[0] / 32;
+            (*counts, closed) =
+                ([counts[0] - share * tenths / 10, counts[1] + share * tenths / 10], closed + share);
+        }
+    };
+    tokio::select! {
+        biased;
+        never = old.even_out(&board, on_time, || counts.lock()[0]) => match never {},
+        never = new.even_out(&board, on_time, || counts.lock()[1]) => match never {},
+        () = reconnect => {}
+    }
+    (counts.into_inner(), closed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_node_gets_its_share_within_a_minute_unless_that_is_small_or_goes_elsewhere() {
+    for tenths in [5, 10] {
+        let ([old, new], _) = after_a_start(20_000, tenths).await;
+        assert!(new > 9000 && old >= new, "{old} and {new}");
+    }
+    assert_eq!(after_a_start(200, 10).await, ([200, 0], 0));
+    assert_eq!(after_a_start(32_000, 0).await, ([32_000, 0], 11_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_stopping_gives_up_its_clients_a_share_at_a_time_if_another_takes_them() {
+    for (has_peer, expected) in [(true, (35, 19)), (false, (0, 2))] {
+        let (board, [leaving, other], began) = (Board::default(), <[Relief; 2]>::default(), Instant::now());
+        assert!(!leaving.hand_over(100));
+        let wait = async {
+            while leaving.hand_over(1000) {
+                sleep(SECOND / 10).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait => {}
+            never = leaving.run(&board, on_time) => match never {},
+            never = other.run(&board, on_time), if has_peer => match never {},
+        }
+        assert!(leaving.take_shares_due() >= expected.0 && began.elapsed().as_secs() == expected.1);
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::first_page::FirstPage;
+use super::queueing::open_in_turn;
 use crate::access::holder::Holder;
 use crate::access::warrant::{Grant, Warrant};
 use crate::admission::{Admission, confirm};
@@ -136,7 +137,7 @@ impl ChannelShape for Member {
                     let read =
                         || page.read(&admission, (&asked, &client), (holder.as_ref(), grant.as_deref()));
                     let began = Instant::now();
-                    let admitted = admission.serve.replanning(read).await;
+                    let admitted = open_in_turn(&admission.serve, || admission.serve.replanning(read)).await;
                     request_log::answered(&shape, began.elapsed());
                     admitted
                 }));

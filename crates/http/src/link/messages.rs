@@ -128,6 +128,8 @@ pub struct Report {
     pub hears_log: bool,
     /// Whether it fails its health check.
     pub is_failing: bool,
+    /// [`sv_serve::Serve::load`].
+    pub load: u8,
     pub history: SourceHistory,
     pub frontier: Position,
 }

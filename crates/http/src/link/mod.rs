@@ -27,3 +27,4 @@ pub mod peer;
 pub mod placement;
 pub mod relay;
 pub mod standby;
+mod weight;

@@ -2,7 +2,7 @@
 //!
 //! It is the one that scores highest for the conversation's hash, among the nodes that are in the best condition, and in
 //! the edge's zone if any is. So a zone's edges choose alike, a user's queries share their views, and a node that comes or
-//! goes moves only its own share.
+//! goes moves only its own share. A node that is nearly full, while another has room, loses some [weight](super::weight).
 //!
 //! A conversation that lasts has a standby on the node that would get it next. Whatever the reason for a move, it is offered
 //! to that standby, and stays where it is until the worker there has room. So a needless move delays nobody, and no node
@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::conversation::{Heard, Inbox, Link, Role};
 use super::messages::{Condition, Report};
+use super::weight::{self, Weight};
 
 pub const TICK: Duration = Duration::from_millis(100);
 /// A node is behind if it has said nothing for this long, or has yet to reach where the others were then.
@@ -26,6 +27,9 @@ pub const LAG: Duration = Duration::from_millis(1200);
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
 /// An edge begins at most this many standbys in a tick.
 const NEW_STANDBYS: usize = 512;
+/// It looks at this many conversations in a tick, or at more if a sweep of all that are unsettled would take over so many.
+const LEAST_STEPS: usize = 2048;
+const TICKS_PER_SWEEP: usize = 5;
 /// Conversations move between nodes that are both on time only once no node's condition has changed for this long.
 const CALM: Duration = Duration::from_secs(3);
 /// Those of a node that is behind wait only this long. With [`LAG`], that must stay well under the 5 s that it may cost.
@@ -56,6 +60,7 @@ pub struct ServeNode {
     condition: Condition,
     /// Whether it is heard, and hears the log. That decides among nodes that are all stuck.
     may_answer: bool,
+    weight: Weight,
 }
 
 impl ServeNode {
@@ -70,6 +75,7 @@ impl ServeNode {
             judged: now,
             condition: Condition::Stuck,
             may_answer: false,
+            weight: Weight::default(),
         }
     }
 
@@ -80,6 +86,15 @@ impl ServeNode {
         }
         if former.is_failing != report.is_failing {
             self.judged = Instant::now();
+        }
+    }
+
+    /// A node that is late counts as full, whatever it is waiting for.
+    fn load(&self) -> Option<u8> {
+        match self.condition {
+            Condition::Fit => Some(self.report.load),
+            Condition::Busy => Some(100),
+            Condition::Stuck | Condition::Leaving => None,
         }
     }
 
@@ -102,6 +117,10 @@ pub struct Placement {
     changed: Option<Instant>,
     /// Those that may keep their conversations for now. Emptying a busy node at once would only overload the next.
     usable: Vec<NodeId>,
+    /// When the nodes' weights were last revised.
+    weighed: Option<Instant>,
+    /// Whether the best are fit.
+    has_fit_node: bool,
     /// The furthest frontier at recent moments.
     frontiers: VecDeque<(Instant, SourceHistory, Position)>,
     /// The conversations that may be on the wrong node or lack their standby, each with when it is next looked at.
@@ -113,7 +132,7 @@ impl Placement {
     pub fn next_for(&self, hash: u64, except: Option<NodeId>) -> Option<&ServeNode> {
         let others =
             self.best.iter().filter(|node| Some(**node) != except).filter_map(|node| self.nodes.get(node));
-        others.max_by_key(|it| (it.may_answer, it.is_near, it.link.node.score(hash)))
+        others.max_by_key(|it| (it.may_answer, it.is_near, it.weight.apply(it.link.node.score(hash))))
     }
 
     pub fn is_usable(&self, link: &Link) -> bool {
@@ -159,6 +178,17 @@ impl Placement {
         oldest.filter(|(_, history, _)| *history == self.history).map_or(Position::default(), |it| it.2)
     }
 
+    /// Returns whether any has changed.
+    fn revise_weights(&mut self, now: Instant) -> bool {
+        if self.weighed.is_some_and(|at| now - at < weight::PERIOD) {
+            return false;
+        }
+        self.weighed = Some(now);
+        let least = self.nodes.values().filter_map(ServeNode::load).min().unwrap_or_default();
+        let revise = |node: &mut ServeNode| node.load().is_some_and(|load| node.weight.revise(load, least));
+        self.nodes.values_mut().map(revise).filter(|has_changed| *has_changed).count() > 0
+    }
+
     pub fn judge_nodes(&mut self) {
         let (now, history) = (Instant::now(), self.history);
         let due = self.due(now);
@@ -183,10 +213,14 @@ impl Placement {
             Vec::from_iter(self.nodes.values().filter(|it| Some(it.condition) <= most).map(|it| it.link.node))
         };
         let (best, usable) = (within(least), within(least.max(Some(Condition::Busy))));
-        if (&best, &usable) == (&self.best, &self.usable) {
+        let has_fit_node = least == Some(Condition::Fit);
+        let has_news = self.revise_weights(now) | (has_fit_node && !self.has_fit_node);
+        self.has_fit_node = has_fit_node;
+        if (&best, &usable) != (&self.best, &self.usable) {
+            (self.best, self.usable, self.changed) = (best, usable, Some(now));
+        } else if !has_news {
             return;
         }
-        (self.best, self.usable, self.changed) = (best, usable, Some(now));
         self.unsettled.clear();
         for ServeNode { link, condition, may_answer, .. } in self.nodes.values() {
             // A node that is leaving finishes what it has begun, unless it has stopped too.
@@ -194,22 +228,28 @@ impl Placement {
                 !self.usable.contains(&link.node) && (*condition == Condition::Stuck || !may_answer);
             for inbox in link.inboxes() {
                 match inbox.role() {
+                    // If all nodes are overloaded, each is silent at times. That must not end all that it has.
+                    Role::Lasting(_) if !is_lost || !has_fit_node => {
+                        self.unsettled.push_back((now, Arc::downgrade(&inbox)))
+                    }
                     _ if is_lost => inbox.tell(Heard::Leave { is_lost }),
-                    Role::Lasting(_) => self.unsettled.push_back((now, Arc::downgrade(&inbox))),
                     _ => {}
                 }
             }
         }
     }
 
-    /// Takes each conversation that is due one step towards its place.
+    /// Takes the next conversations that are due one step towards its place.
     pub fn settle(&mut self) {
         let now = Instant::now();
-        let (mut unsettled, mut new_standbys) = (std::mem::take(&mut self.unsettled), NEW_STANDBYS);
+        let (count, mut new_standbys) = (self.unsettled.len(), NEW_STANDBYS);
         let calm = self.changed.map_or(Duration::ZERO, |at| now - at);
-        let mut step = |inbox: Arc<Inbox>| self.step(&inbox, calm, &mut new_standbys);
-        unsettled.retain(|(due, inbox)| *due > now || inbox.upgrade().is_some_and(&mut step));
-        self.unsettled = unsettled;
+        for _ in 0..count.min(LEAST_STEPS.max(count / TICKS_PER_SWEEP)) {
+            let (due, inbox) = self.unsettled.pop_front().expect("it has been counted");
+            if due > now || inbox.upgrade().is_some_and(|it| self.step(&it, calm, &mut new_standbys)) {
+                self.unsettled.push_back((due, inbox));
+            }
+        }
     }
 
     /// Returns whether the conversation must be looked at again. No node's condition has changed for `calm`.
@@ -232,7 +272,7 @@ impl Placement {
             }
             (None, Some(_)) => inbox.tell(Heard::Standby(None)),
             (Some(wanted), Some(standby)) if standby.link.node == wanted.link.node => {
-                let is_late = !must_go && !self.best.contains(&node);
+                let is_late = !self.best.contains(&node) && !is_leaving(inbox);
                 let is_due = must_go || calm >= if is_late { RESCUE } else { CALM };
                 if is_placed || inbox.can_move() {
                     standby.offer(!is_placed && is_due, is_late.then(|| inbox.mark().position));

@@ -54,7 +54,14 @@ impl Status {
             false => Condition::Fit,
         };
         let (history, frontier) = (edition.history(), workers.frontier());
-        Report { condition, hears_log, is_failing: workers.is_failing.load(Relaxed), history, frontier }
+        Report {
+            condition,
+            hears_log,
+            is_failing: workers.is_failing.load(Relaxed),
+            load: workers.serve().load(),
+            history,
+            frontier,
+        }
     }
 }
 

@@ -70,6 +70,11 @@ pub trait Node: Send + Sync + 'static {
         0
     }
 
+    /// A node that is stopping calls it until it returns false. Other nodes take over its clients meanwhile, a share at a time.
+    fn hand_over(&self) -> bool {
+        false
+    }
+
     /// What `sharedview status` shows of the node.
     fn status(&self) -> BoxFuture<'static, serde_json::Value>;
 

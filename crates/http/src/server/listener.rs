@@ -63,7 +63,7 @@ impl Server {
     }
 
     /// Serves until `stop` resolves with a notice period. During that period the health check fails, and all
-    /// else works as usual. Then the listener closes, and every response ends at its next transaction boundary.
+    /// else works as usual. So it does while other nodes take over its clients. Then the listener closes, and every response ends at its next transaction boundary.
     pub async fn run(self, stop: impl Future<Output = Duration>) {
         let descriptors = self.api.gate.config.max_connections + SPARE_CONNECTIONS;
         let free = Arc::new(Semaphore::new(descriptors));
@@ -73,6 +73,9 @@ impl Server {
             let notice = stop.await;
             self.api.leaving.store(true, Ordering::Relaxed);
             sleep(notice).await;
+            while !notice.is_zero() && self.api.node.hand_over() {
+                sleep(SHARES_INTERVAL).await;
+            }
         };
         // What another thread spawns waits behind all the deliveries that the engine has woken, and a health check must not.
         // So this runs on a worker. It keeps its own pace.

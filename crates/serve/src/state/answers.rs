@@ -10,6 +10,7 @@ use sv_ports::StoreError;
 use tokio::time::Instant;
 
 use super::{State, WRITE_COST};
+use crate::lag::TOO_BUSY;
 use crate::refusal::Refusal;
 use crate::requests::{CaughtUp, PageWanted, Reply, Request, SyncPage};
 use crate::shared::Shared;
@@ -132,7 +133,7 @@ impl State {
         }
         self.shed_owed -= 1.0;
         metrics::counter!("sharedview_queries_shed_total").increment(1);
-        Err(Refusal::unavailable("this node is too busy to begin another query"))
+        Err(TOO_BUSY)
     }
 
     /// Most subscriptions that are asked about wait only for their lane.

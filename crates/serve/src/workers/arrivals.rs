@@ -13,9 +13,12 @@
 //! dropped leaves its queue. See `journal/takeover.md`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
 
 /// So many queries are admitted in one round, which takes a few milliseconds.
 const TURNS: usize = 128;
@@ -23,11 +26,17 @@ const TURNS: usize = 128;
 const INVITED: usize = 1024;
 /// So many of those may be in no hurry.
 const SPARE: usize = 256;
+/// A new query is about as much work as this many that resume.
+const OPENING: usize = 4;
+/// One that has waited this long for its turn gives way to those that came later.
+const OPENING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Arrivals {
     turns: Queue,
     invited: Queue,
     spare: Queue,
+    /// How long the last turn was waited for.
+    last_wait: Mutex<Duration>,
 }
 
 /// It keeps others waiting until it is dropped.
@@ -50,16 +59,35 @@ impl Queue {
 
 impl Arrivals {
     pub(super) fn new() -> Arrivals {
-        Arrivals { turns: Queue::new(TURNS), invited: Queue::new(INVITED), spare: Queue::new(SPARE) }
+        Arrivals {
+            turns: Queue::new(TURNS),
+            invited: Queue::new(INVITED),
+            spare: Queue::new(SPARE),
+            last_wait: Mutex::default(),
+        }
     }
 
     /// Returns when so many queries may be admitted. Call it on the worker.
     pub async fn take_turn(&self, queries: usize) {
-        let places = self.turns.enter(queries).await;
+        let (began, places) = (Instant::now(), self.turns.enter(queries).await);
+        *self.last_wait.lock() = began.elapsed();
         tokio::spawn(async move {
             yield_now().await;
             drop(places);
         });
+    }
+
+    /// The same for a new query. If more come than the worker can open, a plain queue would make them all late. So only the
+    /// excess waits for long, and its users have often gone on to another screen by then.
+    pub async fn take_turn_to_open(&self) {
+        if timeout(OPENING_PATIENCE, self.take_turn(OPENING)).await.is_err() {
+            let _invitation = self.invite_when_idle(OPENING).await;
+            self.take_turn(OPENING).await;
+        }
+    }
+
+    pub(crate) fn queue_time(&self) -> Duration {
+        if self.turns.0.available_permits() == 0 { *self.last_wait.lock() } else { Duration::ZERO }
     }
 
     /// Returns when the worker should ask for so many queries, whose client lacks changes until it has them.
@@ -76,10 +104,31 @@ impl Arrivals {
 
 #[cfg(test)]
 mod tests {
-    use parking_lot::Mutex;
+    use futures::FutureExt;
     use tokio::task::JoinSet;
 
     use super::*;
+
+    /// Each query takes a millisecond to open, and three come in each.
+    #[tokio::test(start_paused = true)]
+    async fn under_overload_nearly_as_many_queries_open_in_time_as_the_worker_can_open() {
+        let (arrivals, waits) = (Arc::new(Arrivals::new()), Arc::new(Mutex::new(Vec::new())));
+        let (mut tasks, start) = (JoinSet::new(), Instant::now());
+        while start.elapsed() < Duration::from_secs(20) {
+            while tasks.len() <= 3 * start.elapsed().as_millis() as usize {
+                let (arrivals, waits, began) = (arrivals.clone(), waits.clone(), Instant::now());
+                tasks.spawn(async move {
+                    arrivals.take_turn_to_open().await;
+                    // The first poll moves the clock, and the rest would only yield.
+                    tokio::time::advance(Duration::from_millis(1)).now_or_never();
+                    waits.lock().push(began.elapsed());
+                });
+            }
+            yield_now().await;
+        }
+        let in_time = waits.lock().iter().filter(|wait| **wait < Duration::from_secs(1)).count();
+        assert!(in_time > 17_000, "{in_time}");
+    }
 
     #[tokio::test]
     async fn a_round_admits_few_and_those_who_wait_overtake_those_who_do_not() {

@@ -36,9 +36,8 @@ use crate::planner::Planner;
 use crate::shared_log::{Heard, SharedLog};
 use crate::source_snapshots::SourceSnapshots;
 
-/// A worker's share of busy time is an average over about this many ticks, so that neither a storm nor a wave of
-/// arrivals starts another worker, which would follow the log for ever after.
-const TICKS_AVERAGED: f64 = 100.0;
+/// A worker's share of busy time is an average over about this many ticks.
+const TICKS_AVERAGED: f64 = 10.0;
 /// Idle subscriptions are found within about this long after they have lingered.
 const SWEEP: Duration = Duration::from_secs(20);
 /// After so long, a worker that had no room for a view may try again.
@@ -82,7 +81,7 @@ impl Workers {
         let rows = config.row_cache(store.clone());
         let events = rows.clone().hearing(log.follow(None));
         let all = (0..config.workers).map(|_| OnceLock::new()).collect();
-        let mut placement = Placement::new(config.worker_subscriptions, config.max_subscriptions);
+        let mut placement = Placement::new(config.worker_queries, config.max_subscriptions);
         placement.measure(0, Load::default());
         let common = Common::new(config, log, store, ingest);
         let (log, placement, tasks) =
@@ -106,6 +105,11 @@ impl Workers {
     /// Finds the user's worker, or chooses one.
     pub fn place(&self, user: u64) -> Seat {
         self.placement.lock().place(user, || self.add().is_some())
+    }
+
+    /// The mean of the workers' shares of busy time.
+    pub fn load(&self) -> f64 {
+        self.placement.lock().mean_busy()
     }
 
     /// Starts another worker, if it can take clients at once.
@@ -157,17 +161,19 @@ impl Workers {
             busy.resize(this.iter().count(), (Duration::ZERO, 0.0));
             for (worker, (total, share)) in this.iter().zip(&mut busy) {
                 let now = worker.busy_time();
-                *share += ((now - std::mem::replace(total, now)).div_duration_f64(elapsed) - *share)
-                    / TICKS_AVERAGED;
+                let latest = (now - std::mem::replace(total, now)).div_duration_f64(elapsed);
+                *share += (latest - *share) / TICKS_AVERAGED;
                 let (node, usage) = (&worker.host.node, worker.host.node.usage());
                 let load = Load {
-                    subscriptions: usage[Part::Subscriptions],
+                    // Each narrowed query refers to the host.
+                    queries: usage[Part::Subscriptions] + Arc::strong_count(&worker.host) - 1,
                     busy: *share,
                     view_bytes: usage[Part::Views],
                     lacks_room: node.lacked_room.lock().is_some_and(|then| then.elapsed() < SHORTAGE),
                 };
                 placement.measure(node.number, load);
             }
+            placement.pass(elapsed);
             if swept.elapsed() >= this.common.config.linger + SWEEP {
                 placement.sweep();
                 swept = measured;

@@ -4,19 +4,24 @@
 //! linger there. So the only way to even out the load is to choose well for those who are new.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sv_engine::Map;
 
 /// Whoever has a clone keeps the user on the worker with this number.
 pub(crate) type Seat = Arc<usize>;
 
-/// A worker is full once it is busy for this share of its time, whatever its subscriptions.
+/// A worker is full once it is busy for this share of its time, whatever its queries.
 const BUSY: f64 = 0.5;
+/// All must have been that busy for some time before another is started, since it follows the log for ever after. A wave of
+/// arrivals fills any number of workers, so the time triples with each, from the first of these to the second.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
 
 /// How much a worker has to do.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
-    pub subscriptions: usize,
+    /// Its subscriptions, and the narrowed queries that it derives from them.
+    pub queries: usize,
     /// The share of its recent time for which its thread was at work.
     pub busy: f64,
     pub view_bytes: usize,
@@ -25,7 +30,7 @@ pub(super) struct Load {
 }
 
 pub(super) struct Placement {
-    /// [`crate::config::Config::worker_subscriptions`].
+    /// [`crate::config::Config::worker_queries`].
     step: usize,
     /// Past this many, a user is not remembered, and may next be put elsewhere.
     most_seats: usize,
@@ -33,11 +38,13 @@ pub(super) struct Placement {
     seats: Map<u64, (Seat, bool)>,
     /// By worker, its load and how many users it has been given since that was measured.
     loads: Vec<(Load, usize)>,
+    /// For how much longer all have been full than not, since the last was started.
+    full_for: Duration,
 }
 
 impl Placement {
     pub fn new(step: usize, most_seats: usize) -> Placement {
-        Placement { step, most_seats, seats: Map::default(), loads: Vec::new() }
+        Placement { step, most_seats, seats: Map::default(), loads: Vec::new(), full_for: Duration::ZERO }
     }
 
     /// `add_worker` is called if all are full, and says whether it has started another.
@@ -51,8 +58,9 @@ impl Placement {
         let open = Vec::from_iter((0..self.loads.len()).filter(|it| !is_closed(&self.loads, *it)));
         let emptiest = open.iter().copied().min_by(|a, b| self.fullness(*a).total_cmp(&self.fullness(*b)));
         let mut worker = emptiest.expect("the worker with the largest views is open");
-        if open.len() == self.loads.len() && open.iter().all(|it| self.is_full(*it)) && add_worker() {
-            worker = self.loads.len();
+        let is_due = self.full_for >= self.patience() || open.iter().all(|it| self.has_most_queries(*it));
+        if open.len() == self.loads.len() && is_due && add_worker() {
+            (worker, self.full_for) = (self.loads.len(), Duration::ZERO);
             self.measure(worker, Load::default());
         }
         self.loads[worker].1 += 1;
@@ -64,21 +72,38 @@ impl Placement {
     }
 
     /// Each worker follows the log and keeps the large views, while a storm takes as long as one worker's share of it. So
-    /// their number grows with the square root of the subscriptions.
-    fn most_subscriptions(&self) -> usize {
+    /// their number grows with the square root of the queries.
+    fn most_queries(&self) -> usize {
         (self.step * self.loads.len()).max(1)
     }
 
-    fn is_full(&self, worker: usize) -> bool {
+    fn patience(&self) -> Duration {
+        PATIENCE[1].min(PATIENCE[0].saturating_mul(3u32.saturating_pow(self.loads.len() as u32 - 1)))
+    }
+
+    /// Call it after each measurement of all the workers.
+    pub fn pass(&mut self, time: Duration) {
+        let is_full = |worker: usize| self.has_most_queries(worker) || self.loads[worker].0.busy >= BUSY;
+        self.full_for = match (0..self.loads.len()).all(is_full) {
+            true => self.patience().min(self.full_for + time),
+            false => self.full_for.saturating_sub(time),
+        };
+    }
+
+    pub fn mean_busy(&self) -> f64 {
+        self.loads.iter().map(|(load, _)| load.busy).sum::<f64>() / self.loads.len() as f64
+    }
+
+    fn has_most_queries(&self, worker: usize) -> bool {
         let (load, newcomers) = self.loads[worker];
-        load.subscriptions + newcomers >= self.most_subscriptions() || load.busy >= BUSY
+        load.queries + newcomers >= self.most_queries()
     }
 
     /// A newcomer is taken to cost as much as the others have, or a whole burst of them would go to one worker.
     fn fullness(&self, worker: usize) -> f64 {
-        let (Load { subscriptions, busy, .. }, newcomers) = self.loads[worker];
-        let count = (subscriptions + newcomers) as f64;
-        count / self.most_subscriptions() as f64 + busy / BUSY * (count + 1.0) / (subscriptions + 1) as f64
+        let (Load { queries, busy, .. }, newcomers) = self.loads[worker];
+        let count = (queries + newcomers) as f64;
+        count / self.most_queries() as f64 + busy / BUSY * (count + 1.0) / (queries + 1) as f64
     }
 
     pub fn measure(&mut self, worker: usize, load: Load) {
@@ -113,17 +138,20 @@ mod tests {
     }
 
     #[test]
-    fn another_worker_is_started_only_when_all_are_full_of_subscriptions_or_of_work() {
-        for (subscriptions, busy, expected) in [(199, 0.4, 1), (200, 0.0, 2), (1, 0.5, 2)] {
-            let full = Load { subscriptions: 1000, ..Load::default() };
-            let mut placement = with_loads([full, Load { subscriptions, busy, ..Load::default() }]);
+    fn another_worker_is_started_only_when_all_are_full_of_queries_or_have_long_been_full_of_work() {
+        for (queries, busy, seconds, expected) in
+            [(199, 0.4, 99, 1), (200, 0.0, 0, 2), (1, 0.5, 5, 1), (1, 0.5, 6, 2)]
+        {
+            let full = Load { queries: 1000, ..Load::default() };
+            let mut placement = with_loads([full, Load { queries, busy, ..Load::default() }]);
+            placement.pass(Duration::from_secs(seconds));
             assert_eq!(*placement.place(7, || true), expected);
         }
     }
 
     #[test]
     fn a_burst_of_users_is_shared_among_the_workers() {
-        let mut placement = with_loads([Load { subscriptions: 50, busy: 0.1, ..Load::default() }; 4]);
+        let mut placement = with_loads([Load { queries: 50, busy: 0.1, ..Load::default() }; 4]);
         let mut counts = [0; 4];
         (0..400).for_each(|user| counts[*placement.place(user, || false)] += 1);
         assert_eq!(counts, [100; 4]);
@@ -134,7 +162,7 @@ mod tests {
         let mut placement = with_loads([Load::default()]);
         let _client = placement.place(1, || false);
         placement.place(2, || false);
-        placement.measure(0, Load { subscriptions: 100, ..Load::default() });
+        placement.measure(0, Load { queries: 100, ..Load::default() });
         placement.sweep();
         assert_eq!(*placement.place(2, || true), 0);
         (0..2).for_each(|_| placement.sweep());

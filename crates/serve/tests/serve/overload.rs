@@ -14,7 +14,12 @@ use crate::world::{World, shape};
 
 /// Work takes no time on a paused clock. So this moves the clock between the driver's slices, as a slow processor
 /// would, and returns the verdict after each.
-async fn run_slowly(world: &World, serve: &Serve, slices: usize, each: Duration) -> Vec<Option<Overload>> {
+pub async fn run_slowly(
+    world: &World,
+    serve: &Serve,
+    slices: usize,
+    each: Duration,
+) -> Vec<Option<Overload>> {
     let mut verdicts = Vec::new();
     for _ in 0..slices {
         world.commit([]);
@@ -24,7 +29,7 @@ async fn run_slowly(world: &World, serve: &Serve, slices: usize, each: Duration)
     verdicts
 }
 
-async fn followers(filters: impl Iterator<Item = String>) -> (Arc<World>, Serve, Vec<Feed>) {
+pub async fn followers(filters: impl Iterator<Item = String>) -> (Arc<World>, Serve, Vec<Feed>) {
     let world = kestrel();
     world.commit((0..100).map(|user| put(MEMBERS, user, 1, user)));
     let serve = world.serve(Config::default()).await;
@@ -36,7 +41,7 @@ async fn followers(filters: impl Iterator<Item = String>) -> (Arc<World>, Serve,
 }
 
 /// Each of these subscriptions is sent every task of project 1, and no two share the work.
-fn readers_of_project_1(count: i64) -> impl Iterator<Item = String> {
+pub fn readers_of_project_1(count: i64) -> impl Iterator<Item = String> {
     (0..count).map(|n| format!("project = 1 AND assignee <> {}", n + 1))
 }
 

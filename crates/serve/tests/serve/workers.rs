@@ -15,7 +15,7 @@ use crate::world::{World, shape};
 
 /// Each of the first users has a worker to themselves.
 fn eager(config: Config) -> Config {
-    Config { workers: 4, worker_subscriptions: 0, ..config }
+    Config { workers: 4, worker_queries: 0, ..config }
 }
 
 /// Two workers on threads, each with a client of user 9's tasks. The second is frozen until the sender is dropped.
@@ -119,7 +119,7 @@ async fn a_worker_starts_afresh_if_what_it_missed_is_gone_or_may_be_of_another_h
 #[tokio::test(start_paused = true)]
 async fn workers_are_started_as_the_node_fills_and_nobody_is_moved() {
     let world = kestrel();
-    let node = world.serve(Config { workers: 3, worker_subscriptions: 2, ..Config::default() }).await;
+    let node = world.serve(Config { workers: 3, worker_queries: 2, ..Config::default() }).await;
     let mut clients = Vec::new();
     for user in 0..15 {
         let worker = node.place(user);

@@ -182,7 +182,7 @@ fn serve_config(random: &mut StdRng, retention: Duration, tuning: sv_serve::Tuni
         recent_commits: sized(random, 2, 12),
         tuning,
         workers: [1, 2, 4, 4][random.clone().random_range(0..4)],
-        worker_subscriptions: random.clone().random_range(0..2),
+        worker_queries: random.clone().random_range(0..2),
         ..Default::default()
     }
 }

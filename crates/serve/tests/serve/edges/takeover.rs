@@ -1,6 +1,7 @@
 //! What a standby costs, and in which order a node takes over another's channels.
 
 use super::*;
+use crate::overload::{followers, readers_of_project_1, run_slowly};
 
 const QUERIES: u32 = 12;
 
@@ -144,4 +145,27 @@ async fn a_channel_is_not_handed_over_while_its_client_has_changes_kept_aside() 
         }
     }
     assert_eq!(closed, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channels_new_queries_wait_for_a_node_that_is_late_and_are_not_refused() {
+    let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
+    let file = "[shapes.mine]\ntable = 'tasks'\nwhere = 'project = $1'\nparams = [{ claim = 'sub' }]";
+    let door = Door::with_shapes(
+        Upstream::Workers(Workers::start(serve.clone(), &http_config())),
+        world.clone(),
+        file,
+    );
+    let screen = Screen::open(&door, 2);
+    pass_time(&world, 1).await;
+    world.commit((1..6000).map(|task| put(TASKS, task, 1, 0)));
+    run_slowly(&world, &serve, 200, Duration::from_millis(40)).await;
+    // These are not narrowed, so the engine reads their rows.
+    (100..120).for_each(|id| {
+        screen.send(json!({ "type": "add", "id": id, "url": "/v1/shapes/mine", "offset": "-1" }))
+    });
+    run_slowly(&world, &serve, 100, Duration::from_millis(40)).await;
+    assert!(serve.overload().is_some());
+    pass_time(&world, 5).await;
+    assert_eq!((screen.count("page"), screen.count("ended")), (32, 0));
 }
