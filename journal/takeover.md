@@ -29,3 +29,27 @@ An edge makes an *offer* of a few bytes, and sends the queries only when the wor
 - **Every channel then waits for a turn,** whether it comes from an edge's offer or from a client. A round of the worker's tasks admits 128 queries. That needs no clock: an idle worker's rounds follow each other at once, and a busy one's changes wait for a few milliseconds at each step.
 
 The scheduler of narrowed queries was the first idea for those turns. But a user's first work in a round is free there, and every channel has another user. A lock that is held across a yield, as in `give_way`, admits only one in a round, which starves the queue when rounds are long.
+
+## New queries
+
+A new query waits for a turn too, and counts as four that resume. Under a lasting overload a plain queue opens as many as ever, but none in time. So one that has waited 500 ms joins the work that is in no hurry, and the newer ones pass it. In a test with a paused clock and three times the worker's rate, over 85% of that rate opened within a second. A query that the node would have refused for its load, because it is late or has no memory for the page, asks again after a second. Requests over HTTP are still refused.
+
+The turns bound only the work that an admission does at once. What it leaves to the engine or to the store is not bounded here, and the engine still cannot cancel a request.
+
+## Balance
+
+| between | rule | what lost, and why |
+|---|---|---|
+| Serve nodes behind edges | Weighted rendezvous hashing. Every 2 s an edge takes a third of the weight from a node whose workers are 80% busy, or late, while another is 25 points lower. It gives a tenth back below 50%. | A weight that each node sets for itself would be the same on all edges. But all nodes are full during a cold start, and would recover at different times, which moves clients for nothing. |
+| Nodes that have sockets | A node that has just started asks the others for shares of their connections, until they have at most an eighth more. One that is stopping gives up a share each time another consents. | Evening out all the time would close connections for ever behind a load balancer that is uneven on purpose. |
+| Workers | A newcomer goes to the emptiest. | Not built: moving a user. Behind an edge it would be an offer to a standby on the same node. One process keeps no record to resume from. |
+
+The thresholds are guesses, and only tests with a paused clock have tried them.
+
+**When all nodes are overloaded, each is silent at times.** An edge used to end all of such a node's conversations, and Kestrel's screens at full size then spent its time on admitting 78,000 queries a second. A node that still has its link is now left at once only for one that is fit. Otherwise its conversations are offered, and stay until they are taken.
+
+## How many workers
+
+A worker cost 0.155 core at 6,250 commits a second, whatever it served. A cold start fills every worker, so `a417de2c` started 37 for the standard mix, which two can carry. Now all must have been half busy for 2 s before the second starts, and three times as long before each further one, up to a minute. A plain average over 10 s, in `25ac564a`, still started one every 7 s.
+
+Narrowed queries now count beside subscriptions, since the log may be quiet while the users are placed. `n` workers are full at `10,000 n²`.
