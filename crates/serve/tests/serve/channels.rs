@@ -266,3 +266,33 @@ async fn a_shape_whose_history_is_gone_inside_a_transaction_refetches() {
         }
     }
 }
+
+/// A new catalog ends a derived query although its scope goes on, and although no change may pass its filter.
+#[tokio::test(start_paused = true)]
+async fn a_derived_query_that_a_catalog_has_ended_is_sent_nothing_more() {
+    for assignee in [1, 2] {
+        let world = kestrel();
+        world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+        let serve = world.serve(Config::default()).await;
+        let (mut channel, mut handles) = (Channel::open(&serve).unwrap(), Vec::new());
+        for id in [1, 2] {
+            let filter = format!("{} NARROWED BY assignee + 0 = {id}", visible_to(1));
+            let client = synced(&serve, &filter).await;
+            handles.extend(client.handle);
+            channel.resume(id, tasks(&serve, &filter), client);
+        }
+        assert_eq!((checkpoint(&mut channel).await.joined.len(), serve.status().subscriptions), (2, 1));
+        world.commit([put(TASKS, 1, 7, 1)]);
+        checkpoint(&mut channel).await;
+
+        world.delete_shape(TableId(TASKS), Some(handles[0].identity.query)).await.unwrap();
+        world.commit([put(TASKS, 2, 7, assignee)]);
+        pass_time(&world, 1).await;
+        let Update::Ended(1, Rejection { refusal, .. }) = next(&mut channel).await else {
+            panic!("the deleted query goes on")
+        };
+        assert!(matches!(refusal, Refusal::Refetch(_)), "{refusal}");
+        let position = world.commit([put(TASKS, 3, 7, 2)]);
+        while checkpoint(&mut channel).await.position < position {}
+    }
+}
