@@ -12,6 +12,8 @@ The protocol promises that such a response has all that the node has. Each worke
 
 Such a request first waits until its worker has reached the position that the furthest one had when the request arrived. That goal does not move, so a steady lag only delays it. A worker in another incarnation of the source does not count, since its positions are of another history.
 
+An edge had the same fault, between its serve nodes. Each message on a link now says how far the node's furthest worker has come, and the edge sends the greatest of those with such a request.
+
 ## Tests
 
-The campaign, and `a_late_worker_can_wait_for_all_that_another_has_sent`.
+The campaign, `a_request_that_is_not_live_gets_all_that_the_edge_has_sent`, and `a_late_worker_can_wait_for_all_that_another_has_sent`.

@@ -286,14 +286,16 @@ impl Serve {
     }
 
     /// Waits until this worker has all that the node's others had at the call, and so all that the node has sent to anybody.
-    pub async fn overtake_other_workers(&self) -> Result<(), Refusal> {
+    /// An edge says how far its other nodes have `reached`.
+    pub async fn overtake_others(&self, reached: Option<(SourceHistory, Position)>) -> Result<(), Refusal> {
         let own = self.front.frontier();
-        if self.fronts().all(|other| other.frontier() <= own) {
+        if self.fronts().all(|other| other.frontier() <= own) && reached.is_none_or(|(_, at)| at <= own) {
             return Ok(());
         }
         self.health()?;
         let history = self.front.registry.read().history();
-        let pass = self.front.pass(history.epoch, self.furthest_in(history));
+        let reached = reached.filter(|(other, _)| *other == history).map(|(_, at)| at);
+        let pass = self.front.pass(history.epoch, self.furthest_in(history).max(reached.unwrap_or_default()));
         Box::pin(self.front.hearing.unless_let_go(pass)).await
     }
 

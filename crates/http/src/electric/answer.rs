@@ -54,7 +54,7 @@ pub async fn answer(
 }
 
 async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Option<Grant>) {
-    let Question { warrant, continuation, preferences, settings, mark } = &mut *question;
+    let Question { warrant, continuation, preferences, settings, mark, .. } = &mut *question;
     let (began, node) = (Instant::now(), &shapes.admission.node);
     let mut grant = match warrant.grant(&node.quotas) {
         Ok(grant) => grant,

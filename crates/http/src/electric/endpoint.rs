@@ -89,7 +89,8 @@ impl ShapeRequest {
             page_timeout,
             cache_max_age,
         };
-        let question = Box::new(Question { warrant, continuation, preferences, settings, mark: None });
+        let question =
+            Box::new(Question { warrant, continuation, preferences, settings, mark: None, reached: None });
         Ok(Box::new(ShapeRequest { question, permit, ticket, drain: drain.clone() }))
     }
 

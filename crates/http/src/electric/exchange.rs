@@ -46,10 +46,12 @@ pub struct Exchange {
 impl Exchange {
     pub async fn ask(
         upstream: &Upstream,
-        question: Box<Question>,
+        mut question: Box<Question>,
         drain: Drain,
     ) -> Result<Response, Refusal> {
         upstream.edge().map_or(Ok(()), |edge| edge.health())?;
+        question.reached =
+            upstream.edge().filter(|_| question.continuation.mode == Mode::CatchUp).map(|it| it.reached());
         let call = Call::place(upstream, question.warrant.placement()).await?;
         let (mode, kept) = (question.continuation.mode, upstream.edge().map(|_| question.clone()));
         // Nobody would pay for what a standby read, so it must wait until the worker has read the same.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_stream::try_stream;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use sv_model::Position;
+use sv_model::{Position, SourceHistory};
 use sv_query::Shape;
 use sv_serve::{
     Asked, Chunk, Feed, FirstSync, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot,
@@ -67,6 +67,7 @@ pub struct Shapes {
     line: Line,
     /// Where another worker has left the event stream.
     mark: Option<Mark>,
+    reached: Option<(SourceHistory, Position)>,
     drain: Drain,
 }
 
@@ -78,8 +79,8 @@ impl Shapes {
         drain: Drain,
     ) -> Shapes {
         let Settings { cipher, heartbeat, page_timeout, .. } = question.settings.clone();
-        let (serve, mark) = (admission.serve.clone(), question.mark);
-        Shapes { serve, admission, memory, heartbeat, page_timeout, cipher, line, mark, drain }
+        let (serve, mark, reached) = (admission.serve.clone(), question.mark, question.reached);
+        Shapes { serve, admission, memory, heartbeat, page_timeout, cipher, line, mark, reached, drain }
     }
 
     /// A request with a token has a grant, and a live response then ends when the token expires.
@@ -94,7 +95,7 @@ impl Shapes {
         }
         // Its `up-to-date` must mean that the client has all that the node has. A later page never ends with one.
         if continuation.mode == Mode::CatchUp && !matches!(continuation.offset, Offset::Within(..)) {
-            self.serve.overtake_other_workers().await?;
+            self.serve.overtake_others(self.reached).await?;
         }
         let asked = Asked::new(&self.serve, shape);
         let meter = match grant {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use sv_model::{DecodeError, format};
+use sv_model::{DecodeError, Position, format};
 
 use super::line::Turn;
 use super::messages::{ConversationId, Down, Edition, Mark, Note, Report, Signal, Write};
@@ -24,6 +24,8 @@ pub struct News {
     pub report: Option<Report>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edition: Option<Edition>,
+    /// How far its furthest worker has come, which no write so far has passed.
+    pub reached: Position,
 }
 
 /// The items are packed, so a later build says more about them in a further list.

@@ -12,7 +12,7 @@ use futures::channel::{mpsc, oneshot};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use sv_model::{Catalog, Epoch, Position};
+use sv_model::{Catalog, Epoch, Position, SourceHistory};
 use sv_ports::{Ingest, NodeId, Outage, Relays};
 use sv_serve::{Refusal, ShapesJudge};
 use tokio::task::{AbortHandle, JoinSet};
@@ -113,7 +113,7 @@ impl Edge {
             async { batches(orders, began.await.unwrap_or_else(|_| Instant::now())) }.flatten_stream();
         let mut messages = Messages(self.relays.link(node, batches.boxed()), Decoder::default());
         let (report, edition) = match messages.next().await {
-            Ok((News { report: Some(report), edition }, _)) => (report, edition),
+            Ok((News { report: Some(report), edition, .. }, _)) => (report, edition),
             outcome => return tracing::debug!(reason = outcome.err(), "cannot open a link to a serve node"),
         };
         _ = answered.send(Instant::now());
@@ -138,10 +138,10 @@ impl Edge {
         link.close();
     }
 
-    fn take_news(&self, node: NodeId, News { report, edition, .. }: News) {
+    fn take_news(&self, node: NodeId, News { report, edition, reached }: News) {
         let mut placement = self.placement.lock();
         let sender = placement.nodes.get_mut(&node).expect("its link is open");
-        sender.heard = Instant::now();
+        (sender.heard, sender.reached) = (Instant::now(), reached);
         report.into_iter().for_each(|report| sender.take_report(report));
         let Some(edition) = edition else { return };
         let Shapes { edition: known, judge } = &mut *self.shapes.lock();
@@ -191,6 +191,11 @@ impl Edge {
     /// How far the furthest node has come.
     pub fn frontier(&self) -> Position {
         self.placement.lock().frontier()
+    }
+
+    /// The edge has sent no client anything later, from a node that it still has.
+    pub fn reached(&self) -> (SourceHistory, Position) {
+        self.placement.lock().reached()
     }
 
     /// How many channels and requests it has.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sv_model::{Position, Witness};
+use sv_model::{Position, SourceHistory, Witness};
 use sv_query::Shape;
 use sv_serve::{Handle, ShapeId};
 
@@ -78,6 +78,9 @@ pub struct Question {
     pub settings: Settings,
     /// It is set if the request goes on with an event stream that another worker began.
     pub mark: Option<Mark>,
+    /// How far an edge had come with any client, if the request is not live. Its `up-to-date` must be no earlier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reached: Option<(SourceHistory, Position)>,
 }
 
 /// The settings that a response depends on. They are the edge's, since a serve node may have been given no flag about

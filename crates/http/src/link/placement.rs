@@ -51,6 +51,7 @@ pub enum Supply {
 pub struct ServeNode {
     pub link: Arc<Link>,
     pub heard: Instant,
+    pub reached: Position,
     report: Report,
     is_near: bool,
     /// When its frontier last advanced, and when the verdict of its health check last changed.
@@ -71,6 +72,7 @@ impl ServeNode {
             report,
             is_near,
             heard: now,
+            reached: Position::default(),
             advanced: now,
             judged: now,
             condition: Condition::Stuck,
@@ -151,6 +153,11 @@ impl Placement {
     pub fn frontier(&self) -> Position {
         let reports = self.nodes.values().map(|it| it.report).filter(|it| it.history == self.history);
         reports.map(|it| it.frontier).max().unwrap_or_default()
+    }
+
+    pub fn reached(&self) -> (SourceHistory, Position) {
+        let current = self.nodes.values().filter(|it| it.report.history == self.history);
+        (self.history, current.map(|it| it.reached).max().unwrap_or_default())
     }
 
     pub fn supply(&self) -> Supply {

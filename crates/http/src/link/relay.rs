@@ -127,9 +127,10 @@ impl sv_ports::Relay for Relay {
                 report_due = if report.is_some() { now + REPORT_INTERVAL } else { report_due };
                 // It is read last, so that the edge has each catalog before anything from under it.
                 let Some(edition) = status.workers.edition() else { break };
+                let reached = status.workers.serve().furthest_in(edition.history());
                 let edition = Some(edition).filter(|it| sent.as_ref().is_none_or(|sent| !it.precedes(sent)));
                 sent = edition.clone().or(sent);
-                let message = encoder.encode(News { report, edition }, turn);
+                let message = encoder.encode(News { report, edition, reached }, turn);
                 sent_bytes.increment(message.len() as u64);
                 yield message;
             }

@@ -77,8 +77,8 @@ async fn a_late_worker_can_wait_for_all_that_another_has_sent() {
     let world = kestrel();
     let ([(first, mut prompt), (second, _late)], thaw) = one_frozen(&world, 1 << 30).await;
     let sent = commit_beside(&world, &mut prompt, 0..3).await[2];
-    assert_eq!(first.overtake_other_workers().now_or_never(), Some(Ok(())));
-    let mut overtaking = pin!(second.overtake_other_workers());
+    assert_eq!(first.overtake_others(None).now_or_never(), Some(Ok(())));
+    let mut overtaking = pin!(second.overtake_others(None));
     assert_eq!(overtaking.as_mut().now_or_never(), None);
     drop(thaw);
     overtaking.await.unwrap();

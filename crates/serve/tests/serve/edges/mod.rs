@@ -209,6 +209,33 @@ async fn a_new_client_does_not_wait_for_a_node_that_has_just_gone_silent() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_not_live_gets_all_that_the_edge_has_sent() {
+    let rig = Rig::new().await;
+    let (mut clients, mut urls) = (rig.clients(USERS, &[Protocol::Events]).await, Vec::new());
+    for url in (0..USERS).map(|user| url(&visible_to(user))) {
+        let synced = rig.door.get(&format!("{url}&offset=-1"), "identity").await;
+        let [handle, offset] = ["handle", "offset"].map(|it| &synced.headers()[format!("electric-{it}")]);
+        urls.push(format!("{url}&handle={}&offset={}", handle.to_str().unwrap(), offset.to_str().unwrap()));
+    }
+    rig.world.0.lock().held_back = Some(Vec::new());
+    let position = rig.world.commit([put(TASKS, 1, 1, 0)]);
+    let batch = rig.world.0.lock().held_back.as_mut().unwrap().remove(0);
+    rig.world.0.lock().send_to(0, batch.clone());
+    sleep(MOMENT).await;
+    assert!(clients.iter_mut().any(|client| client.take() == [Task(1)]));
+
+    let requests = futures::future::join_all(urls.iter().map(|url| rig.door.get(url, "identity")));
+    let catch_up = async {
+        sleep(MOMENT).await;
+        rig.world.0.lock().send_to(1, batch);
+    };
+    for response in tokio::join!(requests, catch_up).0 {
+        let offset = response.headers()["electric-offset"].to_str().unwrap();
+        assert!(offset.starts_with(&format!("{position}_")), "{offset} is not at {position}");
+    }
+}
+
 /// The frames that have come within a moment.
 async fn frames(channel: &mut LocalChannel) -> Vec<Value> {
     let frames = channel.from_node.by_ref().take_until(sleep(MOMENT));
