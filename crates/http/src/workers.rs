@@ -101,10 +101,13 @@ impl Workers {
 }
 
 fn peer(shared: Arc<Shared>) -> Peer {
-    Peer::new(Box::new(move |hash, line, orders| {
-        let worker = shared.serve.place(hash);
-        AbortOnDropHandle::new(worker.spawn(attend(shared.clone(), worker.clone(), line, orders)))
-    }))
+    Peer::new(
+        &shared.serve.account().clone(),
+        Box::new(move |hash, line, orders| {
+            let worker = shared.serve.place(hash);
+            AbortOnDropHandle::new(worker.spawn(attend(shared.clone(), worker.clone(), line, orders)))
+        }),
+    )
 }
 
 fn local_link(peer: Peer) -> (Arc<Link>, AbortOnDropHandle<()>) {

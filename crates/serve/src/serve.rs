@@ -186,6 +186,10 @@ impl Serve {
         &self.front
     }
 
+    pub fn account(&self) -> &sv_limits::Account {
+        &self.front.config.account
+    }
+
     /// A shape in a tenth of its memory, for a client that stays connected and has yet to be given a plan.
     pub fn keep(&self, shape: &Shape) -> KeptShape {
         self.front.dictionaries.keep_by_text(shape)

@@ -85,8 +85,5 @@ fn as_events(frames: &[NodeFrame], gzip: &mut Option<Gzip>) -> Bytes {
     }
     let Some(open) = gzip else { return text.into() };
     out.extend(open.piece(&text));
-    if matches!(frames.last(), Some(NodeFrame::Closed(_))) {
-        out.extend(gzip.take().into_iter().flat_map(Gzip::end));
-    }
     out.into()
 }

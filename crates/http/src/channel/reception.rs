@@ -313,11 +313,11 @@ impl Reception {
             };
             metrics::counter!("sharedview_channel_closes_total", "code" => close.code().to_string()).increment(1);
             self.outbox.push(NodeFrame::Closed(close));
-            let last = self.take_outbox();
+            let last = [self.take_outbox(), self.record.gzip().map(|gzip| gzip.end().into())];
             // A client that does not read its last frame must not keep its shapes, or count towards their limits.
             drop(self);
             // Even an empty write flushes the connection.
-            yield last.unwrap_or_default();
+            yield last.into_iter().flatten().flatten().collect();
         })
     }
 

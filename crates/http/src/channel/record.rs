@@ -44,6 +44,9 @@ pub struct Record {
     cursor: Position,
     cursor_handle: Option<Handle>,
     worker: Worker,
+    /// The workers' checksum leaves out the frames that are written here. This has the client's after the last of those,
+    /// and what the workers' was then.
+    interjected: Option<(Gzip, Gzip)>,
 }
 
 enum Worker {
@@ -94,9 +97,20 @@ impl Record {
         (encoding, is_gzipped): (Encoding, bool),
     ) -> Record {
         let mark = Mark { gzip: is_gzipped.then(Gzip::default), ..Mark::default() };
-        let (shapes, next_key, cursor, cursor_handle) = Default::default();
+        let (shapes, next_key, cursor, cursor_handle, interjected) = Default::default();
         let worker = Worker::Due(mark, Vec::new());
-        Record { gate, upstream, encoding, heartbeat, shapes, next_key, cursor, cursor_handle, worker }
+        Record {
+            gate,
+            upstream,
+            encoding,
+            heartbeat,
+            shapes,
+            next_key,
+            cursor,
+            cursor_handle,
+            worker,
+            interjected,
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -299,10 +313,7 @@ impl Record {
     fn stay(&self) {
         let Some(call) = self.call() else { return };
         call.stay();
-        // Only the worker may add to a stream that it compresses.
-        if call.mark().gzip.is_none() {
-            call.set_patience(self.gate.config.channel_heartbeat * 6 / 5);
-        }
+        call.set_patience(self.gate.config.channel_heartbeat * 6 / 5);
     }
 
     pub fn stand_by_on(&mut self, link: Option<Arc<Link>>) {
@@ -314,7 +325,7 @@ impl Record {
 
     /// Has another worker go on from the mark, which must be resumable. Returns what the client must be sent first.
     pub async fn hand_over(&mut self, is_lost: bool) -> Result<Bytes, Refusal> {
-        let is_idle = self.kept().count() == self.shapes.len() && self.mark().gzip.is_none();
+        let is_idle = self.kept().count() == self.shapes.len();
         let Worker::Called(call) = &mut self.worker else { return Ok(Bytes::new()) };
         call.hand_over().await?;
         if !is_lost {
@@ -356,12 +367,19 @@ impl Record {
 
     /// Encodes frames that are not the worker's, unless the client is in the middle of one that is.
     pub fn encode(&mut self, frames: &[NodeFrame]) -> Option<Bytes> {
-        let mut mark = Some(self.mark()).filter(|it| it.standing != Standing::Torn && !frames.is_empty())?;
-        let bytes = encode(frames, self.encoding, &mut mark.gzip);
+        let mark = Some(self.mark()).filter(|it| it.standing != Standing::Torn && !frames.is_empty())?;
+        let mut gzip = self.gzip();
+        let bytes = encode(frames, self.encoding, &mut gzip);
         match &mut self.worker {
-            Worker::Called(call) => call.set_mark(mark),
-            Worker::Due(former, _) => *former = mark,
+            Worker::Called(_) => self.interjected = gzip.zip(mark.gzip),
+            Worker::Due(mark, _) => mark.gzip = gzip,
         }
         Some(bytes)
+    }
+
+    /// The state of the response's compression, as the client has it.
+    pub fn gzip(&self) -> Option<Gzip> {
+        let workers = self.mark().gzip?;
+        Some(self.interjected.map_or(workers, |(clients, then)| clients.following(then, workers)))
     }
 }

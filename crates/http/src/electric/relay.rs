@@ -38,21 +38,19 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub async fn write(&mut self, text: Bytes, standing: Standing) {
+    pub fn write(&mut self, text: Bytes, standing: Standing) -> impl Future<Output = ()> {
         self.mark.standing = standing;
-        self.comment(text, None).await;
+        self.comment(text, None)
     }
 
-    /// Writes text that leaves the client where it was, perhaps with a new handle.
-    pub async fn comment(&mut self, text: Bytes, handle: Option<Handle>) {
+    /// Writes text that leaves the client where it was, perhaps with a new handle. The result waits for room.
+    pub fn comment(&mut self, text: Bytes, handle: Option<Handle>) -> impl Future<Output = ()> {
         let bytes = self.mark.gzip.as_mut().map(|gzip| gzip.piece(&text).into()).unwrap_or(text);
         let notes = Vec::from_iter(handle.map(|_| Note { key: 0, handle, is_derived: false }));
-        if !self.line.write_now(Write { bytes, mark: self.mark, notes }) {
-            self.line.room().await;
-        }
+        self.line.write(Write { bytes, mark: self.mark, notes })
     }
 
-    pub fn end(self) {
+    pub fn end(&self) {
         if let Some(gzip) = self.mark.gzip {
             let mark = self.mark.with(Standing::Torn, None);
             self.line.write_now(Write { bytes: gzip.end().into(), mark, notes: Vec::new() });
@@ -266,8 +264,10 @@ mod tests {
             (10, None, 4, (10, false, 0)),
             (20, None, 4, (20, true, 0)),
         ] {
-            let (outbox, place) =
-                (Arc::<Outbox>::default(), Place { at: Position(at), sent: now, mark: Mark::default() });
+            let (outbox, place) = (
+                Outbox::new(&sv_limits::Account::new(1 << 30)),
+                Place { at: Position(at), sent: now, mark: Mark::default() },
+            );
             let occupant = Occupant {
                 place,
                 line: Line::new(0, outbox.clone()),

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt};
 use sv_model::{Position, SourceHistory};
 use sv_query::Shape;
 use sv_serve::{
     Asked, Chunk, Feed, FirstSync, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot,
     Subscription,
 };
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::access::cipher::Cipher;
@@ -22,7 +21,7 @@ use crate::access::quota::Meter;
 use crate::access::warrant::Grant;
 use crate::admission::{Admission, check_expiry, confirm};
 use crate::electric::comparison::ComparisonMemory;
-use crate::electric::events::events;
+use crate::electric::events::Events;
 use crate::electric::growth::SmallerWindow;
 use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
 use crate::electric::relay::{Relays, Writer};
@@ -317,7 +316,6 @@ impl Shapes {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
         let (expiry, dialect) = (continuation.expiry.map(|it| it.0), continuation.dialect());
         let mut feed = subscription.follow(after);
-        let mut draining = self.drain.subscribe();
         if mode == Mode::Events {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
             // status.
@@ -333,22 +331,26 @@ impl Shapes {
             }
             let mut mark = self.mark.unwrap_or_default();
             mark.gzip = mark.gzip.or(continuation.may_gzip.then(Gzip::default));
-            let events = events(
-                (self.serve.clone(), handle, expired_handle),
-                (feed, self.memory.relays.clone()),
-                first,
-                (framer, Writer { line: self.line.clone(), mark }),
-                self.heartbeat,
+            let mut events = Box::new(Events {
+                serve: self.serve.clone(),
+                handle,
+                expired_handle: expired_handle.map(Box::new),
+                feed,
+                relays: self.memory.relays.clone(),
+                framer,
+                writer: Writer { line: self.line.clone(), mark },
+                heartbeat: jittered(self.heartbeat),
                 expiry,
-                draining,
-            );
-            let body = Body::Pieces(events.map_ok(|()| Bytes::new()).into_stream().boxed());
+                drain: self.drain.clone(),
+            });
+            let events = async move { events.run(first).await.map(|()| Bytes::new()) };
+            let body = Body::Pieces(events.into_stream().boxed());
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
             return Ok((Offset::Through(after), false, body));
         }
         let (now, wait) = (Instant::now(), jittered(self.heartbeat));
         let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
-        let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &mut draining).await?;
+        let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &self.drain).await?;
         if mode == Mode::CatchUp && chunk.current && self.serve.is_source_past(end) {
             drop((chunk, feed));
             return Box::pin(self.changes_after_backlog(subscription, after, dialect)).await;
@@ -403,14 +405,14 @@ async fn wait_for_changes(
     after: Position,
     mode: Mode,
     [deadline, later]: [Instant; 2],
-    draining: &mut watch::Receiver<bool>,
+    drain: &Drain,
 ) -> Result<(Chunk, Position), Refusal> {
     let mut timer = std::pin::pin!(sleep_until(deadline));
     let mut may_wait = true;
     loop {
         let chunk = tokio::select! {
             biased;
-            _ = draining.wait_for(|draining| *draining), if may_wait => None,
+            () = drain.begun(), if may_wait => None,
             () = &mut timer, if may_wait => None,
             chunk = feed.next(), if may_wait => Some(chunk?),
             else => None,

@@ -3,15 +3,16 @@
 //! Waking a connection's own task costs nearly as much as a write, since its memory is cold. So an idle task lends its
 //! socket, and the link writes whole transactions to it in a loop. For anything else the link wakes the task.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use slotmap::{DefaultKey, Key, KeyData, SlotMap};
 use sv_model::Position;
 use sv_ports::NodeId;
 use tokio::time::Instant;
@@ -23,11 +24,23 @@ use crate::transport::outlet::Outlet;
 pub struct Link {
     pub node: NodeId,
     send: Box<dyn Fn(Up) + Send + Sync>,
-    inboxes: Mutex<BTreeMap<ConversationId, Arc<Inbox>>>,
-    next_id: AtomicU64,
+    /// A conversation's id is its key.
+    slots: Mutex<SlotMap<DefaultKey, Slot>>,
     is_closed: AtomicBool,
     /// How many of its conversations are standbys.
     pub standbys: AtomicUsize,
+}
+
+/// All that is looked at regularly is here, since an inbox's memory is cold.
+struct Slot {
+    inbox: Arc<Inbox>,
+    /// How long it may be silent, and since when it has been, as far as the edge has looked.
+    patience: Option<Duration>,
+    silent_since: Option<Instant>,
+}
+
+fn key(id: ConversationId) -> DefaultKey {
+    KeyData::from_ffi(id).into()
 }
 
 /// What a conversation's task is woken for.
@@ -71,9 +84,6 @@ struct State {
     /// The bytes that have left the queue, and for which the worker has yet to be given credit.
     written: u32,
     role: Role,
-    /// How long it may be silent, and since when it has been, as far as the edge has looked.
-    patience: Option<Duration>,
-    silent_since: Option<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -95,15 +105,18 @@ pub enum Role {
 
 impl Link {
     pub fn new(node: NodeId, send: impl Fn(Up) + Send + Sync + 'static) -> Arc<Link> {
-        let (inboxes, next_id, is_closed, standbys) = Default::default();
-        Arc::new(Link { node, send: Box::new(send), inboxes, next_id, is_closed, standbys })
+        let (slots, is_closed, standbys) = Default::default();
+        Arc::new(Link { node, send: Box::new(send), slots, is_closed, standbys })
     }
 
     pub fn attach(self: &Arc<Link>, hash: u64) -> Conversation {
-        let id = self.next_id.fetch_add(1, Relaxed);
-        let inbox = Arc::new(Inbox { link: self.clone(), hash, id, state: Mutex::default() });
-        self.inboxes.lock().insert(id, inbox.clone());
-        (self.send)(Up::Attach { id, hash });
+        let mut slots = self.slots.lock();
+        let key = slots.insert_with_key(|key| {
+            let inbox = Inbox { link: self.clone(), hash, id: key.data().as_ffi(), state: Mutex::default() };
+            Slot { inbox: Arc::new(inbox), patience: None, silent_since: None }
+        });
+        let inbox = { slots }[key].inbox.clone();
+        (self.send)(Up::Attach { id: inbox.id, hash });
         if self.is_closed() {
             inbox.tell(Heard::Leave { is_lost: true });
         }
@@ -111,11 +124,11 @@ impl Link {
     }
 
     pub fn inboxes(&self) -> Vec<Arc<Inbox>> {
-        self.inboxes.lock().values().cloned().collect()
+        self.slots.lock().values().map(|slot| slot.inbox.clone()).collect()
     }
 
     pub fn conversations(&self) -> usize {
-        self.inboxes.lock().len()
+        self.slots.lock().len()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -129,8 +142,21 @@ impl Link {
 
     /// Returns whether it has written to the socket.
     pub fn deliver(&self, id: ConversationId, down: Down) -> bool {
-        let inbox = self.inboxes.lock().get(&id).cloned();
+        let inbox = self.slots.lock().get_mut(key(id)).map(|slot| {
+            slot.silent_since.take_if(|_| matches!(down, Down::Write(_)));
+            slot.inbox.clone()
+        });
         inbox.is_some_and(|inbox| inbox.take(down))
+    }
+
+    /// Call it regularly, with the time of the call before.
+    pub fn check_silences(&self, former_call: Instant, now: Instant) {
+        let silent = |Slot { inbox, patience, silent_since }: &mut Slot| {
+            let is_over = (*patience)? < now - *silent_since.get_or_insert(former_call);
+            is_over.then(|| silent_since.replace(now)).map(|_| inbox.clone())
+        };
+        let inboxes = Vec::from_iter(self.slots.lock().values_mut().filter_map(silent));
+        inboxes.iter().for_each(|inbox| inbox.tell(Heard::Silence));
     }
 }
 
@@ -167,7 +193,7 @@ impl Inbox {
     }
 
     fn note_written(&self, state: &mut State, bytes: usize, mark: Mark) {
-        (state.mark, state.written, state.silent_since) = (mark, state.written + bytes as u32, None);
+        (state.mark, state.written) = (mark, state.written + bytes as u32);
         if state.written >= CREDIT_BYTES / 2 {
             (self.link.send)(Up::Credit(self.id, std::mem::take(&mut state.written)));
         }
@@ -178,21 +204,13 @@ impl Inbox {
         let mut state = self.state.lock();
         let is_told = |earlier: &Heard| match (earlier, &heard) {
             (Heard::Leave { is_lost: was_lost }, Heard::Leave { is_lost }) => was_lost >= is_lost,
-            (Heard::Standby(_), Heard::Standby(_)) => true,
+            (Heard::Standby(_), Heard::Standby(_)) | (Heard::Write(_) | Heard::Silence, Heard::Silence) => {
+                true
+            }
             _ => false,
         };
         if !matches!(state.role, Role::Standby { .. }) && !state.queue.iter().any(is_told) {
             state.push(heard);
-        }
-    }
-
-    /// Call it regularly, with the time of the call before.
-    pub fn check_silence(&self, former_call: Instant, now: Instant) {
-        let mut state = self.state.lock();
-        let since = *state.silent_since.get_or_insert(former_call);
-        if state.patience.is_some_and(|patience| now - since > patience) && state.queue.is_empty() {
-            state.silent_since = Some(now);
-            state.push(Heard::Silence);
         }
     }
 
@@ -252,7 +270,7 @@ impl Conversation {
 
     /// Asks for [`Heard::Silence`].
     pub fn set_patience(&self, patience: Duration) {
-        self.0.state.lock().patience = Some(patience);
+        self.0.link.slots.lock()[key(self.0.id)].patience = Some(patience);
     }
 
     pub fn set_mark(&self, mark: Mark) {
@@ -288,7 +306,7 @@ impl Conversation {
 impl Drop for Conversation {
     fn drop(&mut self) {
         let Inbox { link, id, state, .. } = &*self.0;
-        link.inboxes.lock().remove(id);
+        link.slots.lock().remove(key(*id));
         self.0.set_role(Role::Ended);
         state.lock().queue.clear();
         (link.send)(Up::Detach(*id));

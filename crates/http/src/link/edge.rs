@@ -84,12 +84,7 @@ impl Edge {
             sleep(SILENCE_INTERVAL).await;
             let former = std::mem::replace(&mut now, Instant::now());
             let links = Vec::from_iter(self.placement.lock().nodes.values().map(|it| it.link.clone()));
-            for inboxes in links.iter().map(|link| link.inboxes()) {
-                for some in inboxes.chunks(1024) {
-                    some.iter().for_each(|inbox| inbox.check_silence(former, now));
-                    tokio::task::yield_now().await;
-                }
-            }
+            links.iter().for_each(|link| link.check_silences(former, now));
         }
     }
 

@@ -13,6 +13,7 @@ use std::task::Poll;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use sv_limits::{Account, Charge, Class};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,26 +26,35 @@ const SMALL_BYTES: usize = 8 << 10;
 const TURN_BYTES: usize = 256 << 10;
 /// It has at most this many small ones, so that an edge goes on hearing from the node while it writes them.
 const TURN_WRITES: usize = 4096;
+/// An outbox is charged in steps of this size, so that few writes touch the account.
+const CHARGE_STEP: usize = 256 << 10;
 
 pub type Turn = Vec<(ConversationId, Down)>;
 
-#[derive(Default)]
 pub struct Outbox {
     queues: Mutex<Queues>,
     has_news: Notify,
     has_large: Notify,
 }
 
-#[derive(Default)]
 struct Queues {
     small: VecDeque<(ConversationId, Down)>,
-    /// The large writes, and whatever follows one in its conversation.
-    large: VecDeque<(Line, Down)>,
+    /// The large writes, and whatever follows one in its conversation, each with its [`weight`].
+    large: VecDeque<(Line, Down, usize)>,
+    /// The weights of each queue.
+    small_bytes: usize,
+    large_bytes: usize,
+    charge: Charge,
     pace: Pace,
     is_closed: bool,
 }
 
 impl Queues {
+    /// Credit bounds the queues, so nothing is refused here. The caches and new queries give way.
+    fn record(&mut self) {
+        self.charge.record((self.small_bytes + self.large_bytes) / CHARGE_STEP * CHARGE_STEP);
+    }
+
     fn is_empty(&self) -> bool {
         self.small.is_empty() && self.large.is_empty()
     }
@@ -56,6 +66,20 @@ impl Queues {
 }
 
 impl Outbox {
+    pub fn new(account: &Account) -> Arc<Outbox> {
+        let (small, large, small_bytes, large_bytes, pace, is_closed) = Default::default();
+        let queues = Queues {
+            small,
+            large,
+            small_bytes,
+            large_bytes,
+            charge: account.open(Class::Work),
+            pace,
+            is_closed,
+        };
+        Arc::new(Outbox { queues: Mutex::new(queues), has_news: Notify::new(), has_large: Notify::new() })
+    }
+
     /// Returns when a turn is due. It is cancel-safe.
     pub async fn await_turn(&self) {
         // Small writes wake nobody during a pause.
@@ -69,31 +93,45 @@ impl Outbox {
     }
 
     pub fn take_turn(&self) -> Turn {
-        let mut queues = self.queues.lock();
-        let Queues { small, pace, .. } = &mut *queues;
-        if !small.is_empty() {
-            pace.count_message(small.iter().map(|(id, _)| *id));
+        let queues = &mut *self.queues.lock();
+        let all = queues.small.len();
+        let mut turn: Turn = match all > TURN_WRITES {
+            true => queues.small.drain(..TURN_WRITES).collect(),
+            false => std::mem::take(&mut queues.small).into(),
+        };
+        if !turn.is_empty() {
+            queues.pace.count_message(turn.iter().map(|(id, _)| *id));
+            queues.small_bytes = queues.small_bytes / all * queues.small.len();
         }
-        if queues.small.len() > TURN_WRITES {
-            return queues.small.drain(..TURN_WRITES).collect();
-        }
-        let (mut turn, mut bytes) = (Vec::from(std::mem::take(&mut queues.small)), 0);
+        let mut bytes = 0;
+        // A large write may not overtake a small one of its conversation.
         while bytes < TURN_BYTES
-            && let Some((Line(line), down)) = queues.large.pop_front()
+            && queues.small.is_empty()
+            && let Some((Line(line), down, weight)) = queues.large.pop_front()
         {
-            bytes += length(&down);
+            (bytes, queues.large_bytes) = (bytes + length(&down), queues.large_bytes - weight);
             turn.push((line.id, down));
             line.waiting.fetch_sub(1, SeqCst);
             line.waker.wake();
         }
+        queues.record();
         turn
     }
 
     /// Its lines refer to it, so it must be emptied by hand.
     pub fn close(&self) {
-        let closed = Queues { is_closed: true, ..Queues::default() };
-        let _unsent = std::mem::replace(&mut *self.queues.lock(), closed);
+        let mut queues = self.queues.lock();
+        let unsent = (std::mem::take(&mut queues.small), std::mem::take(&mut queues.large));
+        (queues.small_bytes, queues.large_bytes, queues.is_closed) = (0, 0, true);
+        queues.record();
+        drop((queues, unsent));
     }
+}
+
+/// The memory that a message keeps. Bytes that it shares with a page or with other clients are not its own.
+fn weight(down: &Down) -> usize {
+    let is_own = matches!(down, Down::Write(write) if write.bytes.is_unique());
+    size_of::<(Line, Down, usize)>() + if is_own { length(down) } else { 0 }
 }
 
 fn length(down: &Down) -> usize {
@@ -130,18 +168,19 @@ impl Line {
         self.has_room()
     }
 
-    pub async fn write(&self, write: Write) {
-        if !self.write_now(write) {
-            self.room().await;
-        }
+    pub fn write(&self, write: Write) -> impl Future<Output = ()> {
+        self.write_now(write);
+        self.room()
     }
 
-    pub async fn room(&self) {
+    pub fn room(&self) -> impl Future<Output = ()> {
         poll_fn(|context| {
+            if self.has_room() {
+                return Poll::Ready(());
+            }
             self.0.waker.register(context.waker());
             if self.has_room() { Poll::Ready(()) } else { Poll::Pending }
         })
-        .await;
     }
 
     pub fn give_credit(&self, bytes: u32) {
@@ -156,17 +195,20 @@ impl Line {
 
     fn push(&self, down: Down) {
         let LineState { id, outbox, waiting, .. } = &*self.0;
-        let mut queues = outbox.queues.lock();
+        let (weight, mut queues) = (weight(&down), outbox.queues.lock());
         let was_empty = queues.is_empty();
         if queues.is_closed {
             return;
         } else if length(&down) > SMALL_BYTES || waiting.load(SeqCst) > 0 {
             waiting.fetch_add(1, SeqCst);
-            queues.large.push_back((self.clone(), down));
+            queues.large.push_back((self.clone(), down, weight));
+            queues.large_bytes += weight;
             outbox.has_large.notify_one();
         } else {
             queues.small.push_back((*id, down));
+            queues.small_bytes += weight;
         }
+        queues.record();
         drop(queues);
         if was_empty {
             outbox.has_news.notify_one();
@@ -181,7 +223,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_quiet_link_sends_at_once_and_a_busy_one_gathers_all_but_large_writes() {
         for (gap_ms, bytes, turns) in [(3, 10, 100..=100), (1, 10, 45..=55), (1, 9000, 100..=100)] {
-            let (outbox, taken) = (Arc::<Outbox>::default(), Arc::<Mutex<Vec<usize>>>::default());
+            let (outbox, taken) = (Outbox::new(&Account::new(1 << 30)), Arc::<Mutex<Vec<usize>>>::default());
             let (emptied, counted) = (outbox.clone(), taken.clone());
             tokio::spawn(async move {
                 loop {
@@ -203,8 +245,29 @@ mod tests {
     }
 
     #[test]
+    fn what_waits_for_a_stalled_edge_is_charged_unless_it_is_shared() {
+        let account = Account::new(1 << 30);
+        let (outbox, common) = (Outbox::new(&account), bytes::Bytes::from(vec![0; 1 << 20]));
+        let fill = || {
+            for (id, bytes) in (0..1000).zip([4 << 10, 12 << 10].into_iter().cycle()) {
+                let line = Line::new(id, outbox.clone());
+                for bytes in [vec![0; bytes].into(), common.clone()] {
+                    line.write_now(Write { bytes, ..Write::default() });
+                }
+            }
+        };
+        fill();
+        assert_eq!(account.used(), 8 << 20);
+        while !outbox.take_turn().is_empty() {}
+        assert_eq!(account.used(), 0);
+        fill();
+        outbox.close();
+        assert_eq!(account.used(), 0);
+    }
+
+    #[test]
     fn a_small_write_overtakes_large_ones_except_those_of_its_own_conversation() {
-        let outbox = Arc::<Outbox>::default();
+        let outbox = Outbox::new(&Account::new(1 << 30));
         let lines = Vec::from_iter((0..101).map(|id| Line::new(id, outbox.clone())));
         let write = |id: usize, bytes| {
             lines[id].write_now(Write { bytes: vec![0; bytes].into(), ..Write::default() })

@@ -1,10 +1,12 @@
 //! The workers' end of one link. Its conversations end when it is dropped.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use foldhash::fast::FixedState;
 use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use parking_lot::Mutex;
+use sv_limits::Account;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::line::{Line, Outbox};
@@ -20,7 +22,7 @@ pub type Attend = Box<dyn Fn(u64, Line, Orders) -> AbortOnDropHandle<()> + Send 
 pub struct Peer {
     pub outbox: Arc<Outbox>,
     attend: Attend,
-    conversations: Mutex<BTreeMap<ConversationId, Attended>>,
+    conversations: Mutex<HashMap<ConversationId, Attended, FixedState>>,
 }
 
 struct Attended {
@@ -30,8 +32,8 @@ struct Attended {
 }
 
 impl Peer {
-    pub fn new(attend: Attend) -> Peer {
-        Peer { outbox: Arc::default(), attend, conversations: Mutex::default() }
+    pub fn new(account: &Account, attend: Attend) -> Peer {
+        Peer { outbox: Outbox::new(account), attend, conversations: Mutex::default() }
     }
 
     pub fn receive(&self, up: Up) {

@@ -3,29 +3,27 @@
 //! Connections are dealt to a few groups in turn. A node that stops drains them all, and one that is behind the other
 //! nodes drains one group after another.
 
-use tokio::sync::watch;
+use std::sync::Arc;
+
+use tokio::sync::SetOnce;
 
 pub const DRAIN_GROUPS: usize = 32;
 
 /// Says when one group's connections must drain. The default never does.
 #[derive(Clone, Debug, Default)]
-pub struct Drain(watch::Sender<bool>);
+pub struct Drain(Arc<SetOnce<()>>);
 
 impl Drain {
     pub fn begin(&self) {
-        self.0.send_replace(true);
+        _ = self.0.set(());
     }
 
     pub fn has_begun(&self) -> bool {
-        *self.0.borrow()
-    }
-
-    pub fn subscribe(&self) -> watch::Receiver<bool> {
-        self.0.subscribe()
+        self.0.initialized()
     }
 
     pub async fn begun(&self) {
-        _ = self.subscribe().wait_for(|has_begun| *has_begun).await;
+        self.0.wait().await;
     }
 }
 
@@ -48,9 +46,9 @@ impl DrainGroups {
         let (mut left, end) = (count, self.drained + DRAIN_GROUPS);
         while left > 0 && self.drained < end {
             self.drained += 1;
-            let Drain(group) = std::mem::take(&mut self.groups[self.drained % DRAIN_GROUPS]);
-            left -= usize::from(group.sender_count() > 1);
-            group.send_replace(true);
+            let group = std::mem::take(&mut self.groups[self.drained % DRAIN_GROUPS]);
+            left -= usize::from(Arc::strong_count(&group.0) > 1);
+            group.begin();
         }
     }
 }

@@ -134,6 +134,16 @@ impl Gzip {
         (self.checksum, self.length) = (sum.finalize(), self.length.wrapping_add(text.len() as u32));
     }
 
+    /// What this would be after the text that took another encoder `from` one state `to` the next. A CRC is linear, so the
+    /// text itself is not needed.
+    pub fn following(self, from: Gzip, to: Gzip) -> Gzip {
+        let length = to.length.wrapping_sub(from.length);
+        let mut sum = Hasher::new_with_initial(self.checksum ^ from.checksum);
+        sum.combine(&Hasher::new_with_initial_len(to.checksum, length.into()));
+        let checksum = if length == 0 { self.checksum } else { sum.finalize() };
+        Gzip { checksum, length: self.length.wrapping_add(length), ..self }
+    }
+
     pub fn end(self) -> Vec<u8> {
         let header = if self.started { &[][..] } else { &HEADER };
         [header, &LAST_BLOCK, &self.checksum.to_le_bytes(), &self.length.to_le_bytes()].concat()

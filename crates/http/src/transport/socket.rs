@@ -204,6 +204,8 @@ impl Tls {
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, private_key))
             .map_err(about(certificate))?;
+        // By default only the last 256 sessions can be resumed.
+        config.ticketer = crypto::aws_lc_rs::Ticketer::new().map_err(about(certificate))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         Ok(Tls(Arc::new(config).into()))
     }

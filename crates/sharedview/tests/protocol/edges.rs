@@ -1,7 +1,11 @@
 //! The same protocol through an edge. With `SV_THROUGH_EDGE` set, every [`World`](crate::World)'s engine is one.
 
 use anyhow::Result;
+use serde_json::json;
 use sv_testbed::{Cluster, Engine, EngineOptions, Postgres};
+
+use crate::channel::entry;
+use crate::client::{Client, Events};
 
 const SWITCH: &str = "SV_THROUGH_EDGE";
 
@@ -10,6 +14,31 @@ pub async fn engine_or_edge(postgres: &Postgres, options: EngineOptions) -> Resu
         Some(_) => Cluster::start_edge(&postgres.url(), options).await,
         None => Engine::start_with(options.flag("--database-url", postgres.url())).await,
     }
+}
+
+#[tokio::test]
+async fn a_compressed_channel_has_heartbeats_while_its_node_is_paused_and_ends_with_its_checksum() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute("CREATE TABLE tasks (id int PRIMARY KEY)").await.unwrap();
+    let options = crate::options(&["--insecure", "--channel-heartbeat", "200ms", "--drain-notice", "0s"]);
+    let edge = Cluster::start_edge(&postgres.url(), options).await.unwrap();
+    let (client, url) = (Client::new(edge.port()).with("accept-encoding", "gzip"), "/v1/shape?table=tasks");
+    let shape = entry(0, url, &client.get(&format!("{url}&offset=-1")).await);
+    let open = json!({ "type": "open", "shapes": [shape] }).to_string();
+    let mut events = Events::of(client.open("POST", "/v1/channel", &open).await);
+    let mut skip_to = async |kind: &str| while events.event().await.unwrap()["type"] != kind {};
+    let node = &edge.behind.as_ref().unwrap().serve[0];
+    for id in 0..2 {
+        skip_to("checkpoint").await;
+        node.pause();
+        skip_to("heartbeat").await;
+        node.resume();
+        postgres.execute(&format!("INSERT INTO tasks VALUES ({id})")).await.unwrap();
+        skip_to("changes").await;
+    }
+    edge.terminate();
+    skip_to("closed").await;
+    assert_eq!(events.event().await, None);
 }
 
 /// Runs this program again, for the tests that depend most on what is behind the protocol.

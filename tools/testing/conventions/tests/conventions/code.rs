@@ -24,7 +24,7 @@ const LAYERS: [(&str, &[&str]); 18] = [
     ("jetstream", &["model", "ports", "log"]),
     ("postgres", &["model", "ports", "sort"]),
     ("cluster", &["model", "ports"]),
-    ("http", &["model", "query", "ports", "serve"]),
+    ("http", &["model", "query", "limits", "ports", "serve"]),
 ];
 
 /// They have no I/O, clock or runtime.
