@@ -97,9 +97,10 @@ impl Admission {
         &self,
         subscription: &Subscription,
         holder: Option<&Holder>,
+        asked: tokio::time::Instant,
     ) -> Result<(), Refusal> {
         let (Some(holder), epoch) = (holder, subscription.identity().epoch) else { return Ok(()) };
-        Box::pin(self.primary_confirmed.pass_source(&self.serve, epoch, holder.issued_at)).await
+        Box::pin(self.primary_confirmed.pass_source(&self.serve, epoch, (holder.issued_at, asked))).await
     }
 
     /// The checks of an offset that admission leaves out: its handle's seal, its age, and any lapse of access.

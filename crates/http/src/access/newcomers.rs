@@ -6,8 +6,10 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use sv_model::Epoch;
+use parking_lot::Mutex;
+use sv_model::{Epoch, Incarnation, Position};
 use sv_serve::{Refusal, Serve};
+use tokio::time::Instant;
 
 use super::term::seconds_since_1970;
 use super::tokens::Claims;
@@ -21,22 +23,56 @@ pub fn issued_at(claims: &Claims) -> Option<u32> {
     claimed.into_iter().chain([claims.first_seen]).min()
 }
 
-/// When this node last had the primary confirmed, in seconds since 1970.
+/// A wait for the source that has ended, and where it left a worker.
+#[derive(Clone, Copy)]
+struct Pass {
+    began: Instant,
+    epoch: Epoch,
+    incarnation: Incarnation,
+    position: Position,
+}
+
 #[derive(Default)]
-pub struct PrimaryConfirmed(AtomicU32);
+pub struct PrimaryConfirmed {
+    /// When this node last had the primary confirmed, in seconds since 1970.
+    at: AtomicU32,
+    /// The latest pass of any kind, and the latest that confirmed the primary.
+    passes: Mutex<[Option<Pass>; 2]>,
+}
 
 impl PrimaryConfirmed {
     /// [`Serve::pass_source`] for a user who was let in by that time, or perhaps just now.
+    ///
+    /// Any pass will do that began after the request was `asked`. A user's requests take turns, and each would otherwise wait
+    /// for a reading of its own.
     pub async fn pass_source(
         &self,
         serve: &Serve,
         epoch: Epoch,
-        let_in_at: Option<u32>,
+        (let_in_at, asked): (Option<u32>, Instant),
     ) -> Result<(), Refusal> {
-        let (now, confirmed) = (seconds_since_1970(), self.0.load(Ordering::Relaxed));
-        if let_in_at.is_some_and(|it| it < confirmed.min(now)) {
-            return serve.pass_source(epoch).await;
+        let (now, began, incarnation) =
+            (seconds_since_1970(), Instant::now(), || serve.catalog().lineage.current());
+        let is_new = let_in_at.is_none_or(|it| it >= self.at.load(Ordering::Relaxed).min(now));
+        let earlier = self.passes.lock()[usize::from(is_new)];
+        if let Some(pass) = earlier.filter(|it| asked < it.began && it.epoch == epoch)
+            && pass.incarnation == incarnation()
+            && serve.reach(epoch, pass.position).await.is_ok()
+            && pass.incarnation == incarnation()
+        {
+            return Ok(());
         }
-        serve.pass_primary(epoch).await.inspect(|()| self.0.store(now, Ordering::Relaxed))
+        let before = incarnation();
+        if is_new {
+            serve.pass_primary(epoch).await?;
+            self.at.store(now, Ordering::Relaxed);
+        } else {
+            serve.pass_source(epoch).await?;
+        }
+        let pass = Pass { began, epoch, incarnation: before, position: serve.frontier() };
+        if (serve.epoch(), incarnation()) == (Some(epoch), before) {
+            self.passes.lock()[..=usize::from(is_new)].fill(Some(pass));
+        }
+        Ok(())
     }
 }

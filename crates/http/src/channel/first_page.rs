@@ -6,6 +6,7 @@ use hyper::StatusCode;
 use parking_lot::Mutex;
 use sv_model::Position;
 use sv_serve::{Admitted, Asked, LATEST, Refusal, Resumption, ShapeId, Subscription};
+use tokio::time::Instant;
 
 use super::frames::NodeFrame;
 use crate::access::holder::{Holder, sealed};
@@ -27,12 +28,13 @@ pub fn use_http() -> Problem {
 /// Takes a shape's rows from its admission to the session, which sends them before anything else of that shape.
 pub struct FirstPage {
     id: ShapeId,
+    asked: Instant,
     frame: Mutex<Option<NodeFrame>>,
 }
 
 impl FirstPage {
     pub fn new(id: ShapeId) -> Arc<FirstPage> {
-        Arc::new(FirstPage { id, frame: Mutex::default() })
+        Arc::new(FirstPage { id, asked: Instant::now(), frame: Mutex::default() })
     }
 
     pub fn take(&self) -> NodeFrame {
@@ -51,7 +53,7 @@ impl FirstPage {
             None => None,
         };
         let respond = |subscription: Subscription, handle| async move {
-            admission.await_source(&subscription, holder).await?;
+            admission.await_source(&subscription, holder, self.asked).await?;
             admission.earliest_offset(&subscription, grant);
             // A migration's catalog arrives before its rows, and the schema must match the rows.
             admission.serve.between_transactions().await?;

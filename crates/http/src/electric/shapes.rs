@@ -68,6 +68,7 @@ pub struct Shapes {
     mark: Option<Mark>,
     reached: Option<(SourceHistory, Position)>,
     drain: Drain,
+    asked: Instant,
 }
 
 impl Shapes {
@@ -79,7 +80,20 @@ impl Shapes {
     ) -> Shapes {
         let Settings { cipher, heartbeat, page_timeout, .. } = question.settings.clone();
         let (serve, mark, reached) = (admission.serve.clone(), question.mark, question.reached);
-        Shapes { serve, admission, memory, heartbeat, page_timeout, cipher, line, mark, reached, drain }
+        let asked = Instant::now();
+        Shapes {
+            serve,
+            admission,
+            memory,
+            heartbeat,
+            page_timeout,
+            cipher,
+            line,
+            mark,
+            reached,
+            drain,
+            asked,
+        }
     }
 
     /// A request with a token has a grant, and a live response then ends when the token expires.
@@ -181,7 +195,7 @@ impl Shapes {
                 checked
             }
             _ => {
-                Box::pin(self.admission.await_source(subscription, continuation.holder.as_ref())).await?;
+                Box::pin(self.admission.await_source(subscription, holder, self.asked)).await?;
                 // A holder has just waited for the source.
                 if continuation.holder.is_none() && !Box::pin(self.serve.await_backlog()).await? {
                     return Err(HELD_UP);

@@ -8,6 +8,7 @@ use jsonwebtoken::{EncodingKey, Header, get_current_timestamp};
 use serde_json::{Value, json};
 use sv_testbed::{Cluster, ClusterOptions, Engine, Postgres, Proxy, eventually, free_port};
 
+use crate::channel::{Channel, Transport};
 use crate::client::{Client, PATIENCE};
 use crate::mistakes::KEY;
 use crate::shape_changes::{LOOSE, file_of};
@@ -23,9 +24,12 @@ async fn rows(engine: &Engine, age: Option<u64>) -> Result<Vec<u32>> {
     rows_with(engine, &claims).await
 }
 
+fn token(claims: &Value) -> Result<String> {
+    Ok(jsonwebtoken::encode(&Header::default(), claims, &EncodingKey::from_secret(KEY.as_bytes())?)?)
+}
+
 async fn rows_with(engine: &Engine, claims: &Value) -> Result<Vec<u32>> {
-    let token = jsonwebtoken::encode(&Header::default(), claims, &EncodingKey::from_secret(KEY.as_bytes())?)?;
-    let client = Client::new(engine.port()).with("authorization", format!("Bearer {token}"));
+    let client = Client::new(engine.port()).with("authorization", format!("Bearer {}", token(claims)?));
     let page = client.get("/v1/shapes/kept?offset=-1").await;
     ensure!(page.status == 200, "{}", page.text());
     Ok(ids(&page.messages()))
@@ -67,5 +71,33 @@ async fn tokens_from_before_the_last_check_cost_postgres_no_connections() -> Res
     }
     let opened = client.query_one(count, &[]).await?.get::<_, i64>(0) - before;
     assert!(opened < 30, "{opened} connections");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_queries_of_a_new_user_share_a_check_though_they_take_turns() -> Result<()> {
+    let (postgres, _file, engine) = crate::shape_instructions::single(LOOSE).await?;
+    let open_screen = async |user: u32, issued_at: u64| {
+        let claims = json!({ "sub": user.to_string(), "exp": u32::MAX, "iat": issued_at });
+        let entry = |id: u32| json!({ "type": "add", "id": id, "url": format!("/v1/shapes/kept?where=id%3D{id}"), "offset": "-1" });
+        let open =
+            json!({ "type": "open", "token": token(&claims)?, "shapes": Vec::from_iter((0..30).map(entry)) });
+        let mut channel = Channel::open(&Client::new(engine.port()), Transport::Post, &[open]).await;
+        let mut pages = 0;
+        while pages < 30 {
+            let frame = channel.frame().await;
+            ensure!(frame["type"] != "ended", "{frame}");
+            pages += u32::from(frame["type"] == "page");
+        }
+        Ok(())
+    };
+    eventually("rows", PATIENCE, || open_screen(0, 0)).await?;
+    let (client, count) = (postgres.connect().await?, "SELECT sum(sessions)::int8 FROM pg_stat_database");
+    let before: i64 = client.query_one(count, &[]).await?.get(0);
+    for user in 1..=10 {
+        open_screen(user, get_current_timestamp()).await?;
+    }
+    let opened = client.query_one(count, &[]).await?.get::<_, i64>(0) - before;
+    assert!(opened < 50, "{opened} connections");
     Ok(())
 }
