@@ -11,7 +11,7 @@ use sv_model::{Page, Priority, Want};
 use sv_ports::{LogEvent, Read, Store, StoreError};
 use tokio::time::Instant;
 
-use crate::fill::{Filling, Fills};
+use crate::fill::Fills;
 use crate::group::Cached;
 use crate::memory::{Demand, Memory};
 use crate::pages;
@@ -114,26 +114,19 @@ impl RowCache {
         if !is_cacheable(read) {
             return Ok(None);
         }
-        let demand = self.demand(read);
-        // Live delivery waits for nothing but its own rows.
-        let (may_wait, mut may_fill) = (read.after.is_none() && read.priority != Priority::Move, true);
-        // It may wait for others, fill what is left, wait for the rest of that, and then answer.
-        for is_last in [false, false, false, true] {
+        let is_move = read.priority == Priority::Move;
+        let may_wait = read.after.is_none() && !(is_move && matches!(read.want, Want::Changes { .. }));
+        let mut may_fill = true;
+        // If another's fill fails, it has a second round for one of its own.
+        for is_last in [false, false, true] {
             if let Some(groups) = self.find(read) {
                 return Ok(self.page(read, &groups).await);
             }
-            match (may_wait && !is_last).then(|| self.shared.fills.begin(read, demand, may_fill)).flatten() {
-                Some(Filling::Begun(first_page)) => {
-                    (*filled_bytes, may_fill) = (first_page.await.unwrap_or(Ok(0))?, false);
-                }
-                Some(Filling::ByOthers(fills)) => {
-                    for fill in fills {
-                        if !fill.wait().await {
-                            return Ok(None);
-                        }
-                    }
-                }
-                None => break,
+            let begin = || self.shared.fills.begin(read, self.demand(read), may_fill);
+            let Some(filling) = (may_wait && !is_last).then(begin).flatten() else { break };
+            may_fill &= !filling.has_begun_one();
+            if !filling.wait(is_move, filled_bytes).await? {
+                break;
             }
         }
         Ok(None)

@@ -1,7 +1,8 @@
 //! Fetches the groups that a read lacks, once for the process.
 //!
 //! A fill is a task of its own, which goes on if its reader leaves. That reader waits for the first page, as it would have for
-//! the store's own answer. Any other waits only [for a while](crate::underway).
+//! the store's own answer. So does any other that would have asked the store for the same. Beyond that, a reader waits only
+//! [for a while](crate::underway), and a move not at all.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -43,10 +44,33 @@ pub(crate) struct Fills {
 /// What the source had to read for a fill's first page.
 type FirstPage = Result<u64, StoreError>;
 
-pub(crate) enum Filling {
-    Begun(oneshot::Receiver<FirstPage>),
-    /// Others are fetching some of the groups.
-    ByOthers(Vec<Underway>),
+/// The fills that a read needs.
+pub(crate) struct Filling {
+    begun: Option<oneshot::Receiver<FirstPage>>,
+    /// Each comes with whether the read lacks the rows of all its groups, and is no more urgent.
+    all: Vec<(Underway, bool)>,
+}
+
+impl Filling {
+    /// Returns whether the fills have all ended. What the read has cost the source is added to `filled_bytes`.
+    pub async fn wait(self, is_move: bool, filled_bytes: &mut u64) -> Result<bool, StoreError> {
+        if let Some(first_page) = self.begun {
+            *filled_bytes += first_page.await.unwrap_or(Ok(0))?;
+        }
+        for (mut fill, is_alike) in self.all {
+            if is_alike {
+                fill.wait_for_first_part().await;
+            }
+            if !(fill.has_ended() || !is_move && fill.wait().await) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn has_begun_one(&self) -> bool {
+        self.begun.is_some()
+    }
 }
 
 struct Fill {
@@ -59,7 +83,8 @@ struct Fill {
     /// Those whose changes are wanted, from there as far as `through`.
     short: Vec<Arc<Cached>>,
     through: Position,
-    _doing: (Doing, OwnedSemaphorePermit),
+    doing: Doing,
+    _turn: OwnedSemaphorePermit,
 }
 
 impl Fills {
@@ -71,7 +96,9 @@ impl Fills {
 
     /// It is `None` if the read should go to the store.
     pub fn begin(self: &Arc<Self>, read: &Read, demand: Demand, may_fill: bool) -> Option<Filling> {
-        let (mut lacking, mut others, from) = (Vec::new(), Vec::new(), read.want.span().0);
+        let (mut lacking, from) = (Vec::new(), read.want.span().0);
+        // Each fill, with its priority, and how many of its groups the read has not named so far.
+        let mut others = Vec::<(Underway, (Priority, u16))>::new();
         let register = &mut *self.groups.register.lock();
         register.suits(read).then_some(())?;
         for group in &read.groups {
@@ -85,13 +112,23 @@ impl Fills {
                 _ if cached.covers(&state, read) => {}
                 Phase::TooLarge => return None,
                 Phase::Gone => lacking.push((group, None)),
-                Phase::Followed if is_being_filled => others.push(state.fill.clone()),
+                Phase::Followed if is_being_filled => {
+                    let known = others.iter().rposition(|(fill, _)| fill.is(&state.fill));
+                    others.extend(known.is_none().then(|| (state.fill.clone(), state.fill_size)));
+                    let index = known.unwrap_or(others.len() - 1);
+                    others[index].1.1 -= 1;
+                }
                 Phase::Followed if state.since > from && state.too_early >= Some(from) => return None,
                 Phase::Followed => lacking.push((group, Some(cached.clone()))),
             }
         }
-        if !others.is_empty() || lacking.is_empty() {
-            return Some(Filling::ByOthers(others));
+        let wants_rows = !matches!(read.want, Want::Changes { .. });
+        let is_alike = |(priority, unnamed)| wants_rows && priority <= read.priority && unnamed == 0;
+        let mut all = Vec::from_iter(others.into_iter().map(|(fill, size)| (fill, is_alike(size))));
+        if read.priority == Priority::Move && all.iter().any(|(_, is_alike)| !is_alike) {
+            return None;
+        } else if lacking.is_empty() {
+            return Some(Filling { begun: None, all });
         }
         let new = Vec::from_iter(lacking.iter().filter(|it| it.1.is_none()).map(|it| it.0));
         (may_fill
@@ -101,13 +138,12 @@ impl Fills {
         .then_some(())?;
         let (turn, doing) = (self.turns.clone().try_acquire_owned().ok()?, Doing::begin());
         let (mut rowless, mut short, mut through) = (Vec::new(), Vec::new(), from);
+        let size = (read.priority, lacking.len() as u16);
         for (group, cached) in lacking {
             let cached = cached.or_else(|| self.groups.add(register, group, demand))?;
             let mut state = cached.state.lock();
-            (state.fill, through) = (doing.watch(), through.max(state.since));
-            rowless.extend(
-                (state.rows.is_none() && !matches!(read.want, Want::Changes { .. })).then(|| cached.clone()),
-            );
+            (state.fill, state.fill_size, through) = (doing.watch(), size, through.max(state.since));
+            rowless.extend((state.rows.is_none() && wants_rows).then(|| cached.clone()));
             short.extend((state.since > from).then(|| cached.clone()));
         }
         let read = Read {
@@ -115,16 +151,20 @@ impl Fills {
             columns: None,
             ..read.of_groups(Vec::new(), self.groups.memory.page_bytes())
         };
-        let fill = Fill { fills: self.clone(), read, demand, rowless, short, through, _doing: (doing, turn) };
+        all.push((doing.watch(), true));
+        let fill = Fill { fills: self.clone(), read, demand, rowless, short, through, doing, _turn: turn };
         let (sender, first_page) = oneshot::channel();
         self.runtime.spawn(fill.run(sender));
-        Some(Filling::Begun(first_page))
+        Some(Filling { begun: Some(first_page), all })
     }
 
     /// Whether the read's groups are likely to be read again. The cache has nothing of the `new` ones.
     fn is_wanted(&self, read: &Read, demand: Demand, new: &[&Group]) -> bool {
+        let has_most = 2 * new.len() < read.groups.len();
         match read.want {
-            Want::Changes { .. } => 2 * new.len() < read.groups.len(),
+            Want::Changes { .. } => has_most,
+            // The engine shares a move's read among its subscriptions, and seldom repeats it. A lens does neither.
+            _ if read.priority == Priority::Move && demand == Demand::Occasional => has_most,
             // A window's groups are read again whenever its margin runs out.
             Want::Ordered { .. } => true,
             Want::Rows { .. } if demand == Demand::Constant => true,
@@ -250,7 +290,9 @@ impl Fill {
             has_room.then_some(())?;
             turn = Some(turn.or_else(|| self.fills.long_turns.try_acquire().ok())?);
             on_slow();
-            read.after = page.more;
+            self.doing.end_first_part();
+            // No move waits for the rest.
+            (read.after, read.priority) = (page.more, read.priority.max(Priority::Resume));
             page = self.ask(&read).await.ok()?;
         }
     }

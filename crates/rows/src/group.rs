@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use sv_limits::Charge;
-use sv_model::{Group, KeySpec, Position, Row, SourceHistory, Table, Want, Xid};
+use sv_model::{Group, KeySpec, Position, Priority, Row, SourceHistory, Table, Want, Xid};
 use sv_ports::Read;
 use tokio::time::Instant;
 
@@ -134,6 +134,8 @@ pub(crate) struct State {
     pub too_early: Option<Position>,
     /// While it is under way, `since` does not advance.
     pub fill: Underway,
+    /// How urgent that fill is, and how many groups it has.
+    pub fill_size: (Priority, u16),
     /// While an index is being made, no change is applied.
     pub indexing: Underway,
     pub read_at: Instant,
@@ -165,6 +167,7 @@ impl Cached {
             applied: 0,
             too_early: None,
             fill: Underway::default(),
+            fill_size: (Priority::Background, 0),
             indexing: Underway::default(),
             read_at: Instant::now(),
             earliest_read: Some(since),

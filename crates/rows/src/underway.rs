@@ -9,11 +9,14 @@ use tokio::time::{Instant, timeout_at};
 /// The work may have other groups that are slow to come, or be for a user whose turn is far off. So once it has taken this
 /// long, readers go to the store.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A reader who needs just the same work waits longer for its first part, but that may have been lost.
+const FIRST_PART_PATIENCE: Duration = Duration::from_secs(5);
 
+/// Each semaphore is closed when its part has ended.
 struct Work {
-    /// It is closed when the work has ended.
-    ended: Semaphore,
-    deadline: Instant,
+    first_part: Semaphore,
+    whole: Semaphore,
+    began: Instant,
 }
 
 /// The work is under way until this is dropped.
@@ -21,17 +24,23 @@ pub(crate) struct Doing(Arc<Work>);
 
 impl Doing {
     pub fn begin() -> Doing {
-        Doing(Arc::new(Work { ended: Semaphore::new(0), deadline: Instant::now() + PATIENCE }))
+        let [first_part, whole] = [0; 2].map(Semaphore::new);
+        Doing(Arc::new(Work { first_part, whole, began: Instant::now() }))
     }
 
     pub fn watch(&self) -> Underway {
         Underway(Arc::downgrade(&self.0))
     }
+
+    pub fn end_first_part(&self) {
+        self.0.first_part.close();
+    }
 }
 
 impl Drop for Doing {
     fn drop(&mut self) {
-        self.0.ended.close();
+        self.0.whole.close();
+        self.end_first_part();
     }
 }
 
@@ -40,18 +49,29 @@ impl Drop for Doing {
 pub(crate) struct Underway(Weak<Work>);
 
 impl Underway {
+    pub fn is(&self, other: &Underway) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+
     /// It lets go of the work's memory once that is so.
     pub fn has_ended(&mut self) -> bool {
-        let has_ended = self.0.upgrade().is_none_or(|work| work.ended.is_closed());
+        let has_ended = self.0.upgrade().is_none_or(|work| work.whole.is_closed());
         if has_ended {
             *self = Underway::default();
         }
         has_ended
     }
 
+    pub async fn wait_for_first_part(&self) {
+        if let Some(work) = self.0.upgrade() {
+            _ = timeout_at(work.began + FIRST_PART_PATIENCE, work.first_part.acquire()).await;
+        }
+    }
+
     /// Returns whether the work has ended in time.
     pub async fn wait(&self) -> bool {
         let Some(work) = self.0.upgrade() else { return true };
-        Instant::now() < work.deadline && timeout_at(work.deadline, work.ended.acquire()).await.is_ok()
+        let deadline = work.began + PATIENCE;
+        Instant::now() < deadline && timeout_at(deadline, work.whole.acquire()).await.is_ok()
     }
 }

@@ -64,18 +64,55 @@ async fn without_a_tab_the_page_of_the_reader_who_began_a_fill_says_what_it_cost
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_move_waits_for_no_fill_and_another_reader_only_briefly() {
+async fn a_move_waits_for_no_fill_of_other_groups_and_another_reader_only_briefly() {
     let mut world = World::roomy();
-    put_projects(&mut world, 1);
+    put_projects(&mut world, 2);
     world.database.slowness.store(50_000, Relaxed);
-    assert!(world.narrowed.read(rows_of(&world, [0])).now_or_never().is_none());
+    assert!(world.narrowed.read(rows_of(&world, 0..2)).now_or_never().is_none());
     sleep(Duration::from_millis(1)).await;
     world.database.slowness.store(0, Relaxed);
-    for (priority, most) in [(Priority::Move, 0), (Priority::FirstSync, 250), (Priority::FirstSync, 0)] {
+    // The last has the same groups, and is more urgent.
+    let readers = [(Priority::Move, 1, 0), (Priority::Move, 2, 0), (Priority::FirstSync, 1, 250)];
+    for (priority, projects, most) in readers.into_iter().chain([(Priority::Resume, 2, 0)]) {
         let began = Instant::now();
-        world.narrowed.read(Read { priority, ..rows_of(&world, [0]) }).await.unwrap();
+        world.narrowed.read(Read { priority, ..rows_of(&world, 0..projects) }).await.unwrap();
         assert!(began.elapsed() <= Duration::from_millis(most), "{priority:?} waited {:?}", began.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_the_same_groups_ask_a_slow_store_once_even_for_a_move() {
+    for priority in [Priority::Move, Priority::FirstSync] {
+        let mut world = World::roomy();
+        put_projects(&mut world, 3);
+        world.database.slowness.store(2000, Relaxed);
+        let pages =
+            join_all([0; 12].map(|_| world.narrowed.read(Read { priority, ..rows_of(&world, 0..3) })));
+        assert!(pages.await.into_iter().all(|page| page.unwrap().items.len() == 300));
+        assert!(world.store_reads() == 1 && is_hit(&world, rows_of(&world, 0..3)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_of_the_engine_fills_only_a_few_groups_among_many() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 4);
+    world.narrowed.read(rows_of(&world, 0..2)).await.unwrap();
+    for (projects, is_filled) in [(3..4, false), (0..3, true)] {
+        let read = Read { priority: Priority::Move, ..rows_of(&world, projects) };
+        world.cache.read(read.clone()).await.unwrap();
+        assert_eq!(is_hit(&world, read), is_filled);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_fills_its_own_groups_while_it_waits_for_those_of_others() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 3);
+    world.database.slowness.store(100, Relaxed);
+    let began = Instant::now();
+    join_all([0..2, 1..3].map(|projects| world.narrowed.read(rows_of(&world, projects)))).await;
+    assert!(world.store_reads() == 2 && began.elapsed() <= Duration::from_millis(100));
 }
 
 #[tokio::test(start_paused = true)]
