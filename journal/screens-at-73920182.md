@@ -26,3 +26,5 @@ Their median is about 265 ms at any size, so it is a wait and not work. It was a
 The first suspect is the check that a new user's stream does not begin on an old primary. Kestrel's tokens have no `iat`, so each is new to the node and pays for that check. The second is the row cache, whose first read of a group fetches all of it.
 
 A reader waits up to 250 ms for another's fill, which looked like the answer. With 25 ms, in turn with those two runs, the median fell only from 313–315 to 264–266 ms, and `first_rows` got worse. So that wait is not the main cause, and it stays.
+
+[The cause was found later.](row-cache-review.md#the-slow-first-syncs)

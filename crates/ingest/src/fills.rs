@@ -1,6 +1,10 @@
 //! Fills wait here while the source has no connection for them. Those that are waiting for the same arrangement
 //! when it has one are read together, so the busier the source is, the fewer queries it gets for each group.
+//!
+//! Nobody knows a group's size before it is read, and large ones can keep all the connections of first syncs for minutes. So a
+//! short request that is kept waiting [overtakes](overtake) them on a connection of scans, unless it turns out to be large too.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +17,7 @@ use sv_model::{
 };
 use sv_ports::{Fill, FillPart, FillRequest, IngestError, Outage, Priority};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
 
 use crate::leadership::Leadership;
 
@@ -25,15 +30,32 @@ const SPARE_KEYS: usize = 16_384;
 /// A reader that takes no rows for this long loses its fill, since it ties up a connection and delays the others
 /// who share the read.
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request of up to so many keys may overtake once it has waited this long, if its rows take no more than so many bytes.
+const OVERTAKING_KEYS: usize = 64;
+const OVERTAKING_PATIENCE: Duration = Duration::from_millis(100);
+const OVERTAKING_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    OvertakesAt(Instant),
+    Stays,
+    /// It shares a read with nobody.
+    IsLarge,
+}
 
 struct Waiting {
     request: FillRequest,
+    standing: Standing,
     parts: mpsc::Sender<Result<FillPart, IngestError>>,
 }
 
 impl Waiting {
     fn bytes(&self) -> usize {
         1024 + self.request.keys.iter().map(|key| size_of::<Key>() + key.encoded().len()).sum::<usize>()
+    }
+
+    fn overtakes_at(&self) -> Option<Instant> {
+        if let Standing::OvertakesAt(time) = self.standing { Some(time) } else { None }
     }
 
     async fn send(&self, part: Result<FillPart, IngestError>) -> bool {
@@ -58,21 +80,25 @@ pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, I
     } else if request.arrangement.table == Clock::TABLE {
         return leadership.fill_clock(&request);
     }
-    let (priority, arrangement) = (request.priority, request.arrangement.clone());
-    let (parts, received) = mpsc::channel(2);
-    let waiting = Waiting { request, parts };
-    let Fills { queues, bytes } = &mut *leadership.fills.lock();
-    if bytes[priority as usize] > MAX_WAITING_BYTES {
+    let (priority, Arrangement { table, by }) = (request.priority, &request.arrangement);
+    let table = leadership.catalog().tables.get(table).cloned();
+    let may_overtake = matches!(priority, Priority::Resume | Priority::FirstSync)
+        && request.keys.len() <= OVERTAKING_KEYS
+        && by.0.iter().any(|(slot, form)| {
+            table.as_ref().and_then(|table| table.column(*slot)).is_some_and(|column| form.is_indexed(column))
+        });
+    let standing = if may_overtake {
+        Standing::OvertakesAt(Instant::now() + OVERTAKING_PATIENCE)
+    } else {
+        Standing::Stays
+    };
+    if leadership.fills.lock().bytes[priority as usize] > MAX_WAITING_BYTES {
         counter!("sharedview_ingest_fills_refused_total").increment(1);
         return Err(Outage::Overloaded.into());
     }
     counter!("sharedview_ingest_fills_total").increment(1);
-    bytes[priority as usize] += waiting.bytes();
-    let queue = queues.entry((priority, arrangement.clone())).or_default();
-    queue.push_back(waiting);
-    if queue.len() == 1 {
-        spawn_read(leadership.clone(), priority, arrangement);
-    }
+    let (parts, received) = mpsc::channel(2);
+    enqueue(&leadership, Waiting { request, standing, parts }, VecDeque::push_back);
     // The stream ends with its last part, or with an error if the sender gave up on this reader.
     let next = |received: Option<mpsc::Receiver<_>>| async {
         let mut received = received?;
@@ -84,15 +110,26 @@ pub fn fill(leadership: Arc<Leadership>, request: FillRequest) -> Result<Fill, I
     Ok(stream::unfold(Some(received), next).boxed())
 }
 
+fn enqueue(leadership: &Arc<Leadership>, waiting: Waiting, push: fn(&mut VecDeque<Waiting>, Waiting)) {
+    let (priority, arrangement) = (waiting.request.priority, waiting.request.arrangement.clone());
+    let Fills { queues, bytes } = &mut *leadership.fills.lock();
+    bytes[priority as usize] += waiting.bytes();
+    let queue = queues.entry((priority, arrangement.clone()));
+    if let Entry::Vacant(_) = queue {
+        spawn_read(leadership.clone(), priority, arrangement);
+    }
+    push(queue.or_default(), waiting);
+    leadership.has_fills.notify_one();
+}
+
 /// Starts the task that waits for a connection on behalf of a queue, and then carries out one read.
 fn spawn_read(leadership: Arc<Leadership>, priority: Priority, arrangement: Arrangement) {
     tokio::spawn(async move {
-        let mut readers = None;
-        let read = leadership.while_leading(read(&leadership, &arrangement, priority, &mut readers)).await;
+        let (mut readers, take) = (None, || take_readers(&leadership, priority, &arrangement));
+        let read = read(&leadership, &arrangement, (priority, take), &mut readers);
+        let read = leadership.while_leading(read).await;
         // If the read failed before it had a connection, the requests that it would have served get the error.
-        let readers = readers.unwrap_or_else(|| take_readers(&leadership, priority, &arrangement));
-        let last = async { await_watermark(&leadership, read?, priority).await }.await;
-        join_all(readers.waiting.iter().flatten().map(|reader| reader.send(last.clone()))).await;
+        readers.unwrap_or_else(take).finish(&leadership, read, priority).await;
     });
 }
 
@@ -100,10 +137,14 @@ fn spawn_read(leadership: Arc<Leadership>, priority: Priority, arrangement: Arra
 fn take_readers(leadership: &Arc<Leadership>, priority: Priority, arrangement: &Arrangement) -> Readers {
     let Fills { queues, bytes } = &mut *leadership.fills.lock();
     let mut queue =
-        queues.remove(&(priority, arrangement.clone())).expect("only its own task empties a queue");
-    let (mut together, mut keys) = (Vec::new(), 0);
+        queues.remove(&(priority, arrangement.clone())).expect("only its own task removes a queue");
+    let (mut together, mut keys) = (Vec::<Waiting>::new(), 0);
     let enough = if arrangement.by.is_plain() { KEYS_PER_READ } else { FillRequest::MOST_DERIVED_KEYS };
-    while let Some(waiting) = queue.pop_front_if(|_| keys < enough) {
+    let may_share =
+        |one: &Waiting, other: &Waiting| ![one.standing, other.standing].contains(&Standing::IsLarge);
+    while let Some(waiting) =
+        queue.pop_front_if(|next| keys < enough && together.first().is_none_or(|it| may_share(it, next)))
+    {
         bytes[priority as usize] -= waiting.bytes();
         if !waiting.parts.is_closed() {
             keys += waiting.request.keys.len();
@@ -117,6 +158,43 @@ fn take_readers(leadership: &Arc<Leadership>, priority: Priority, arrangement: &
     Readers::new(together)
 }
 
+/// Reads the requests that may overtake, one at a time and the oldest first. It never returns.
+pub async fn overtake(leadership: Arc<Leadership>) {
+    loop {
+        let first_of = |(key, queue): (&QueueKey, &VecDeque<Waiting>)| {
+            Some((queue.iter().find_map(Waiting::overtakes_at)?, key.clone()))
+        };
+        let oldest = leadership.fills.lock().queues.iter().filter_map(first_of).min();
+        match oldest {
+            Some((time, key)) if time <= Instant::now() => overtake_in(&leadership, &key).await,
+            Some((time, _)) => sleep_until(time).await,
+            None => leadership.has_fills.notified().await,
+        }
+    }
+}
+
+async fn overtake_in(leadership: &Arc<Leadership>, key @ (priority, arrangement): &QueueKey) {
+    let take = || {
+        let (Fills { queues, bytes }, now) = (&mut *leadership.fills.lock(), Instant::now());
+        let is_due = |it: &Waiting| it.overtakes_at().is_some_and(|time| time <= now);
+        let first = queues.get_mut(key).and_then(|queue| queue.remove(queue.iter().position(is_due)?));
+        bytes[*priority as usize] -= first.as_ref().map_or(0, Waiting::bytes);
+        let first = first.filter(|it| !it.parts.is_closed());
+        Readers { held_back: Some(Default::default()), ..Readers::new(Vec::from_iter(first)) }
+    };
+    let mut readers = None;
+    let read = read(leadership, arrangement, (Priority::Scan, take), &mut readers).await;
+    let (mut readers, leadership, priority) = (readers.unwrap_or_else(take), leadership.clone(), *priority);
+    let (rows, bytes) = readers.held_back.take().unwrap_or_default();
+    if read.is_ok() {
+        _ = readers.hand_out(&arrangement.by, rows).await;
+        tokio::spawn(async move { readers.finish(&leadership, read, priority).await });
+    } else if let Some(waiting) = readers.waiting.pop().flatten() {
+        let standing = if bytes > OVERTAKING_BYTES { Standing::IsLarge } else { Standing::Stays };
+        enqueue(&leadership, Waiting { standing, ..waiting }, VecDeque::push_front);
+    }
+}
+
 /// A read whose rows have all been handed out.
 struct FinishedRead {
     table: Arc<Table>,
@@ -124,16 +202,16 @@ struct FinishedRead {
     watermark: Position,
 }
 
-/// It sets `readers` once the source has a connection for them.
+/// It takes the `readers` once the source has a connection for them.
 async fn read(
     leadership: &Arc<Leadership>,
     arrangement: &Arrangement,
-    priority: Priority,
+    (priority, take): (Priority, impl FnOnce() -> Readers + Send),
     readers: &mut Option<Readers>,
 ) -> Result<FinishedRead, IngestError> {
     let table = leadership.catalog().tables.get(&arrangement.table).cloned().ok_or(Outage::Stale)?;
     let keys = Box::new(|| {
-        let keys = readers.insert(take_readers(leadership, priority, arrangement)).keys();
+        let keys = readers.insert(take()).keys();
         // The table may have been altered during the wait for a connection, and the rows would then be thrown away.
         if is_current(&table, &leadership.catalog()) { keys } else { Err(Outage::Stale) }
     });
@@ -224,6 +302,8 @@ struct Readers {
     /// An entry becomes `None` when its reader has gone, or was too slow.
     waiting: Vec<Option<Waiting>>,
     by_key: BTreeMap<Key, BTreeSet<usize>>,
+    /// The rows of one that is overtaking, and their size. It is sent none until all are known to fit.
+    held_back: Option<(Vec<Row>, usize)>,
 }
 
 impl Readers {
@@ -234,7 +314,17 @@ impl Readers {
                 by_key.entry(key.clone()).or_default().insert(index);
             }
         }
-        Readers { waiting: waiting.into_iter().map(Some).collect(), by_key }
+        Readers { waiting: waiting.into_iter().map(Some).collect(), by_key, held_back: None }
+    }
+
+    async fn finish(
+        self,
+        leadership: &Leadership,
+        read: Result<FinishedRead, IngestError>,
+        priority: Priority,
+    ) {
+        let last = async { await_watermark(leadership, read?, priority).await }.await;
+        join_all(self.waiting.iter().flatten().map(|reader| reader.send(last.clone()))).await;
     }
 
     fn keys(&self) -> Result<Vec<Key>, Outage> {
@@ -246,6 +336,11 @@ impl Readers {
     }
 
     async fn hand_out(&mut self, by: &KeySpec, rows: Vec<Row>) -> Result<(), IngestError> {
+        if let Some((held, bytes)) = &mut self.held_back {
+            *bytes += rows.iter().map(|row| row.encoded().len()).sum::<usize>();
+            held.extend(rows);
+            return if *bytes > OVERTAKING_BYTES { Err(Outage::Abandoned.into()) } else { Ok(()) };
+        }
         let mut shares = vec![Vec::new(); self.waiting.len()];
         if shares.len() == 1 || by.is_whole_table() {
             shares.fill(rows);

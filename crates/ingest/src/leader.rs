@@ -258,6 +258,7 @@ impl Leader {
         let first_turn = self.leadership.omissions.deciding.clone().lock_owned().await;
         self.background_tasks.spawn(self.leadership.clone().omit_unused_columns(took_over_at, first_turn));
         self.background_tasks.spawn(self.leadership.clone().reach_heads());
+        self.background_tasks.spawn(crate::fills::overtake(self.leadership.clone()));
         self.background_tasks.spawn(self.leadership.clone().hasten_visible_heads());
         self.background_tasks.spawn(self.leadership.clone().abandon_unused());
         self.background_tasks.spawn(self.leadership.clone().revise_statistics());

@@ -71,6 +71,7 @@ pub struct Leadership {
     last_start: Option<IncarnationStart>,
     pub session: Arc<dyn SourceSession>,
     pub fills: Mutex<Fills>,
+    pub has_fills: tokio::sync::Notify,
     pub omissions: Omissions,
     pub shapes: KeptShapes,
     config: Arc<Config>,
@@ -105,6 +106,7 @@ impl Leadership {
     ) -> Arc<Leadership> {
         Arc::new(Leadership {
             fills: Mutex::default(),
+            has_fills: Default::default(),
             omissions: Omissions::default(),
             shapes: KeptShapes::default(),
             flush_through: watch::Sender::default(),

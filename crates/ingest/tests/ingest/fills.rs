@@ -127,3 +127,29 @@ async fn a_fill_hears_that_a_shared_read_is_advancing_though_none_of_the_rows_ar
     assert!(matches!(fill.next().await, Some(Ok(FillPart::Rows(rows))) if rows.is_empty()));
     assert_eq!(world.database.calls("read"), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_first_sync_overtakes_long_reads_and_shares_none_with_a_large_one() {
+    let (world, leader, reader) = World::running(config()).await;
+    let statistics = sv_model::ColumnStatistics { indexed: true, distinct: None, hints: Default::default() };
+    let indexed = CatalogEvent::Revised(vec![(TASKS, 1, statistics)]);
+    reader.reach(world.database.commit([SourceEvent::CatalogEvent(indexed)])).await;
+    let large = (0..20).map(|id| row(&format!("{id} 7 {}", "x".repeat(100_000))));
+    world.database.set(|it| (it.rows, it.read_delay) = (large.chain([row("id 1")]).collect(), seconds(60)));
+    let fill = async |key| leader.fill(request(&reader, &[key], Priority::FirstSync)).await.unwrap();
+    let mut others = Vec::new();
+    for key in 100..103 {
+        others.push(fill(key).await);
+        sleep(millis(5)).await;
+    }
+    world.database.set(|it| it.read_delay = millis(0));
+    let (large, small, began) = (fill(7).await, fill(1).await, Instant::now());
+    assert_eq!(drain(small).await.unwrap().0, [row("id 1")]);
+    assert!(began.elapsed() < millis(200), "{:?}", began.elapsed());
+
+    // It has too many keys to overtake.
+    let wide = leader.fill(request(&reader, &Vec::from_iter(200..300), Priority::FirstSync)).await.unwrap();
+    let before = world.database.calls("read");
+    assert_eq!(join_all([large, wide].map(drain)).await.remove(0).unwrap().0.len(), 20);
+    assert_eq!(world.database.calls("read") - before, 2);
+}

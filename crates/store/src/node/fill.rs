@@ -16,7 +16,7 @@ use super::bill::Bill;
 use super::directories::Means;
 use super::fill_queue::SharedFill;
 use super::peer_fill::{fill_from_peers, or_from_far_peers};
-use super::session::{StoreSession, new_turns};
+use super::session::StoreSession;
 use crate::replica::Intake;
 
 /// How long a fill waits for its next part, and for the log to reach its watermark.
@@ -25,7 +25,14 @@ pub const SOURCE_TIMEOUT: Duration = Duration::from_secs(120);
 const REQUESTS_AT_ONCE: usize = 4;
 
 pub async fn run(session: &Arc<StoreSession>) -> Infallible {
-    let turns = &new_turns();
+    // Groups that wait for a turn are filled together, whatever their sizes. Only the ingester can tell those apart, so first
+    // syncs have enough turns to wait there instead.
+    let turns = &Turns::new(|priority| match priority {
+        Priority::Resume | Priority::FirstSync => 32,
+        Priority::Move => 8,
+        Priority::Scan => 4,
+        Priority::Background => 2,
+    });
     let added = stream::repeat(()).then(|()| session.fills.next_added());
     added.for_each_concurrent(None, |fill| take_turn(session, turns, fill)).await;
     unreachable!("the stream of fills has no end")

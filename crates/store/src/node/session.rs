@@ -30,8 +30,8 @@ const MAX_FILLS: usize = 4;
 /// While the source is up, batches come at least twice as often as this.
 const SILENCE: Duration = Duration::from_secs(1);
 
-/// How many reads of each priority run at once, or how many fills.
-pub fn new_turns() -> Turns {
+/// How many reads of each priority run at once.
+fn new_turns() -> Turns {
     Turns::new(|priority| match priority {
         Priority::Move | Priority::Resume | Priority::FirstSync => 8,
         Priority::Scan => 4,
