@@ -17,6 +17,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [A claim that only the API reads misfiles a write](claim-that-only-the-api-reads-misfiles-a-write.md), which is open
 - [Reads of many partitions made the application's writes fail](reads-of-many-partitions-make-the-applications-writes-fail.md): `field/reads-of-many-partitions-make-the-applications-writes-fail`
 - [A wait to write the watermark was taken for a locked table](watermark-is-taken-for-a-locked-table.md)
+- [A small first sync waited for large ones](small-first-sync-waits-for-large-ones.md): `field/small-first-sync-waits-for-other-tenants-large-ones`
 - [The row cache had a change twice](row-cache-repeated-a-change.md), before it was released
 - [A grant beside a migration hid a later one](grant-beside-a-migration-hid-a-later-one.md), and an idle session took its check to be late
 - [Joins of locked tables delayed the others](locked-joins-filled-the-pools-queue.md)
