@@ -42,5 +42,6 @@ INSERT INTO labels SELECT n, name FROM generate_series(100, 1000000, 100) AS n, 
 
 ALTER TABLE tasks ADD PRIMARY KEY (id), ADD FOREIGN KEY (assignee_id) REFERENCES users;
 CREATE INDEX ON tasks (team_id);
+CREATE INDEX ON labels (name);
 CREATE INDEX ON comments (task_id);
 ANALYZE;

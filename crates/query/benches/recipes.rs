@@ -40,7 +40,7 @@ fn main() {
     let narrowed = |filter, values: &[&str]| {
         let Shape { filter, params, .. } = schema::shape("", filter, values);
         Shape {
-            narrowing: Some(Narrowing { filter, params, queryable_columns: None }.into()),
+            narrowing: Some(Narrowing { filter, params, ..Narrowing::default() }.into()),
             ..whole.clone()
         }
     };

@@ -36,7 +36,7 @@ pub struct Dependency {
     pub ordered: BTreeSet<Slot>,
     /// The columns whose enum type a cast names.
     pub cast_to: BTreeSet<Slot>,
-    /// How the query depends on the time zone. Only the outer table's entry says so.
+    /// How the query depends on the time zone. Only the entries of shapes' own tables say so.
     pub zone_use: Option<ZoneUse>,
 }
 
@@ -55,7 +55,7 @@ impl Dependencies {
     }
 
     pub fn zone_use(&self) -> Option<ZoneUse> {
-        self.0.values().find_map(|it| it.zone_use)
+        self.0.values().filter_map(|it| it.zone_use).max()
     }
 
     pub fn note_enum_name(&mut self, name: &str) {

@@ -14,6 +14,9 @@ const ITEM_BYTES: usize = 48;
 /// An access path by a range, or by several columns, has keys that the text does not show.
 const UNSEEN_BYTES: usize = 8 << 10;
 
+/// What a user is charged for each shape that a subquery names. Each choice of its columns has views of its own.
+const JOINED_BYTES: usize = 128 << 10;
+
 /// What each select of a plan takes besides its filter, for its paths and what it has noted of the catalog.
 const SELECT_BYTES: usize = 2 << 10;
 
@@ -56,6 +59,7 @@ impl Shape {
     pub fn footprint(&self) -> usize {
         Params::COPIES * self.constant_bytes()
             + self.relations.iter().map(|it| it.shape.footprint()).sum::<usize>()
+            + self.joined().count() * JOINED_BYTES
     }
 
     /// A client's filter is refused if its constants come to more, as those of `string_to_array` can.
@@ -76,6 +80,7 @@ impl Shape {
         QUERY_BYTES
             + of_filter(self.filter.as_deref(), &self.params)
             + of_client
+            + self.joined().map(|(_, it)| it.shape.constant_bytes()).sum::<usize>()
             + of_aggregate.map(|sql| of_filter(sql.as_deref(), &BTreeMap::new())).sum::<usize>()
     }
 }

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sv_expr::{Evaluator, Expr, Filter, Op};
-use sv_model::{Row, Slot, Table, planted};
+use sv_model::{Row, Slot, Table, TableName, planted};
 
 use crate::parse::{self, Node};
 use crate::value::Allowance;
-use crate::{EvalError, Params, QueryError, Select, Shape, Subqueries};
+use crate::{EvalError, Joined, Joins, Params, Query, QueryError, Select, Shape, Subqueries};
 
 /// Any user can have many such filters, so each gets far less than a shape's own: this many operators and operands, and
 /// for each row about a millisecond, with more steps for each byte that it reads.
@@ -40,18 +40,41 @@ pub struct Narrowing {
     pub params: BTreeMap<u32, String>,
     /// The columns that it may name besides those that the shape returns. The operator lists them.
     pub queryable_columns: Option<String>,
+    /// The shapes that its subqueries may name.
+    pub joins: Option<Box<Joins>>,
 }
 
-/// Parses a filter that a client wrote, and says whether it uses `now()`.
-pub(crate) fn parse(
-    filter: Option<&str>,
-    params: &BTreeMap<u32, String>,
-) -> Result<(Node, bool), QueryError> {
-    let shape = Shape { filter: filter.map(String::from), params: params.clone(), ..Shape::default() };
-    let mut tables = Vec::new();
-    let filter = parse::filter(filter.unwrap_or("true"), &shape, &mut tables)?;
-    let message = "a client's filter cannot have a subquery: put that in the shape's own filter";
-    if tables.is_empty() { Ok(filter) } else { Err(QueryError::about("where")(message.into())) }
+/// A filter that a client wrote.
+#[derive(Debug)]
+pub(crate) struct ClientsFilter {
+    pub syntax: Node,
+    pub reads_clock: bool,
+    /// The name of the narrowed shape, and the shapes that the subqueries name. The syntax numbers those from 1.
+    pub own_name: String,
+    pub joined: Vec<(String, Joined, Query)>,
+}
+
+impl Narrowing {
+    pub(crate) fn parse(&self) -> Result<Option<ClientsFilter>, QueryError> {
+        let Some(text) = &self.filter else { return Ok(None) };
+        let shape = Shape { params: self.params.clone(), ..Shape::default() };
+        // No subquery can name the narrowed shape's own place.
+        let mut tables = vec![TableName { schema: String::new(), name: String::new() }];
+        let (syntax, reads_clock) = parse::filter(text, &shape, &mut tables)?;
+        let joined =
+            Joins::of(self.joins.as_deref(), &syntax, &tables[1..]).map_err(QueryError::about("where"))?;
+        let joined =
+            joined.into_iter().map(|(name, it)| Query::parse(&it.shape).map(|query| (name, it, query)));
+        let own_name = self.joins.as_ref().map(|it| it.own_name.clone()).unwrap_or_default();
+        Ok(Some(ClientsFilter { syntax, reads_clock, own_name, joined: joined.collect::<Result<_, _>>()? }))
+    }
+}
+
+impl Shape {
+    /// The shapes that the subqueries of its client's filter may name, by their names.
+    pub fn joined(&self) -> impl Iterator<Item = (&String, &Joined)> {
+        self.narrowing.iter().flat_map(|it| &it.joins).flat_map(|it| &it.shapes)
+    }
 }
 
 /// The table without the columns that a client may not name, so that no error can tell a hidden column from one that

@@ -226,7 +226,7 @@ fn terms(condition: &Node) -> Vec<&Node> {
 }
 
 /// The nodes just under this one, other than those of a subquery.
-fn operands(node: &Node) -> Vec<&Node> {
+pub(crate) fn operands(node: &Node) -> Vec<&Node> {
     match node {
         Node::And(all) | Node::Or(all) | Node::Call(_, all) | Node::InList(all) | Node::Row(all) => {
             all.iter().collect()

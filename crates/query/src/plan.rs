@@ -12,6 +12,7 @@ use sv_model::{
 };
 
 use crate::dependencies::Dependencies;
+use crate::narrowing::{among, conjuncts};
 use crate::value::Allowance;
 use crate::{Aggregate, Charge, Digest, EvalError, Params, RelationPlan, ReplicaMode, SelectId, Subqueries};
 
@@ -332,11 +333,13 @@ impl Select {
 
     /// A named shape permits only the rows of which its filter is true, and an error would show that another exists.
     /// Leaving a row out of a subquery could admit others, so that stays an error, which the outer select passes on.
+    /// A client's subquery is a named shape too.
     fn on_failure(&self, error: EvalError) -> Result<bool, EvalError> {
-        match (self.hides_failing_rows && error.is_certain(), &self.term) {
+        let is_shape = self.term.is_none() || among(conjuncts(&self.varying)).is_some();
+        match (self.hides_failing_rows && error.is_certain(), is_shape) {
             (false, _) => Err(error),
-            (true, None) => Ok(false),
-            (true, Some(_)) => Err(EvalError("a cast or some arithmetic fails on a row of a subquery")),
+            (true, true) => Ok(false),
+            (true, false) => Err(EvalError("a cast or some arithmetic fails on a row of a subquery")),
         }
     }
 }

@@ -439,7 +439,7 @@ impl Planner<'_> {
             let ordered = expr.columns().into_iter().map(|(_, slot)| slot);
             self.dependencies.on(self.selects[select].table).ordered.extend(ordered);
         }
-        let stays_positive = positive && matches!(expr.op, Op::And | Op::Or);
+        let stays_positive = positive && matches!(expr.op, Op::And | Op::Or | Op::Narrowing);
         let first_constant = self.constants.len();
         for argument in &mut expr.arguments {
             self.lift(argument, select, stays_positive);

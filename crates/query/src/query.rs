@@ -7,18 +7,21 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use sv_expr::Expr;
 use sv_model::{Catalog, Clock, Order, Position, Revision, Slot, Table, TableName};
 
 use crate::bind::{Binding, ZoneUse};
 use crate::dependencies::Dependencies;
-use crate::parse::{self, AggregateSyntax, Node};
+use crate::joins::{self, Side};
+use crate::narrowing::ClientsFilter;
+use crate::parse::{self, AggregateSyntax, Checked, Node};
 use crate::recipe::{self, Recipe, Recorder};
 use crate::value::Allowance;
 use crate::{
     Aggregate, Collations, Grouping, Narrowing, OrderBy, Origin, Params, Permission, Plan, bind, narrowing,
     planner,
 };
-use crate::{Link, Related, relations};
+use crate::{Joined, Link, Related, relations};
 
 /// Working out a filter's constants and keys may take this many steps, and so many more for each byte of its text and
 /// parameters.
@@ -61,7 +64,8 @@ impl Shape {
     pub fn filter_bytes(&self) -> usize {
         let of_client =
             self.narrowing.as_ref().map_or(0, |it| filter_bytes(it.filter.as_deref(), &it.params));
-        let related = self.relations.iter().map(|it| it.shape.filter_bytes());
+        let related = self.relations.iter().map(|it| &it.shape).chain(self.joined().map(|(_, it)| &it.shape));
+        let related = related.map(Shape::filter_bytes);
         filter_bytes(self.filter.as_deref(), &self.params)
             + self.grouping.as_ref().map_or(0, |it| it.bytes())
             + of_client
@@ -88,9 +92,11 @@ impl Shape {
                 relations,
                 name: _,
             } = shape;
-            let narrowing = narrowing.as_deref().map(|Narrowing { filter, params, queryable_columns }| {
-                (filter, Numbers(params), queryable_columns)
-            });
+            let narrowing =
+                narrowing.as_deref().map(|Narrowing { filter, params, queryable_columns, joins }| {
+                    // A filter with subqueries has no recipe.
+                    (filter, Numbers(params), queryable_columns, joins.is_some())
+                });
             let order = window.as_ref().map(|Window { order_by, limit: _ }| order_by);
             let own = (table, filter, Numbers(params), origins, columns, replica, permission, lookup_columns);
             let text = crate::encode(&(narrowing, order, grouping, own, relations.len()), text);
@@ -139,6 +145,9 @@ impl Names {
         let of_client = shape.narrowing.as_ref().filter(|it| it.filter.is_some());
         let digest =
             of_client.map_or(digest, |it| crate::digest(&("narrowed", digest, &it.filter, &it.params)));
+        let digest = shape.joined().fold(digest, |all, (name, Joined { shape, .. })| {
+            crate::digest(&("joined", all, name, &shape.table, shape.trimmed_filter(), &shape.params))
+        });
         let relations = shape.relations.iter().zip(relations);
         let digest = relations.fold(digest, |all, (it, hash)| crate::digest(&(all, &it.link, hash)));
         let digest = (shape.grouping.as_ref())
@@ -255,7 +264,7 @@ struct Parsed {
 
 #[derive(Debug)]
 struct ParsedNarrowing {
-    filter: Option<Node>,
+    filter: Option<ClientsFilter>,
     queryable_columns: Option<String>,
 }
 
@@ -264,9 +273,9 @@ impl Query {
         let table = parse::table(&shape.table).map_err(QueryError::about("table"))?;
         let columns =
             shape.columns.as_deref().map(parse::columns).transpose().map_err(QueryError::about("columns"))?;
-        let of_client = shape.narrowing.as_ref().filter(|it| it.filter.is_some());
-        let of_client = of_client.map(|it| narrowing::parse(it.filter.as_deref(), &it.params)).transpose()?;
-        let (of_client, client_reads_clock) = of_client.unzip();
+        let of_client = shape.narrowing.as_deref().map(Narrowing::parse).transpose()?.flatten();
+        let client_reads_clock = (of_client.as_ref())
+            .is_some_and(|it| it.reads_clock || it.joined.iter().any(|(.., query)| query.0.reads_clock));
         let lookup_columns = shape.lookup_columns.as_deref().map(parse::columns).transpose();
         let window =
             shape.window.as_ref().map(|it| Ok((OrderBy::parse(&it.order_by)?, it.limit))).transpose()?;
@@ -286,7 +295,7 @@ impl Query {
         let has_client_params = shape.origins.values().any(|origin| *origin == Origin::Client);
         Ok(Query(Arc::new(Parsed {
             tables,
-            reads_clock: reads_clock || client_reads_clock == Some(true),
+            reads_clock: reads_clock || client_reads_clock,
             filter,
             filter_bytes: shape.filter_bytes(),
             max_constant_bytes: shape.max_constant_bytes(),
@@ -310,10 +319,20 @@ impl Query {
     /// plan.
     pub fn tables(&self) -> Vec<TableName> {
         let mut tables = self.0.tables.clone();
-        for table in self.0.relations.iter().flat_map(|(_, query)| &query.0.tables) {
+        let others = self.0.relations.iter().map(|(_, query)| query).chain(self.joined());
+        for table in others.flat_map(|query| &query.0.tables) {
             tables.extend((!tables.contains(table)).then(|| table.clone()));
         }
         tables
+    }
+
+    fn clients_filter(&self) -> Option<&ClientsFilter> {
+        self.0.narrowing.as_ref()?.filter.as_ref()
+    }
+
+    /// The shapes that its client's subqueries name.
+    fn joined(&self) -> impl Iterator<Item = &Query> {
+        self.clients_filter().into_iter().flat_map(|it| &it.joined).map(|(.., query)| query)
     }
 
     /// The same, and then the [clock](Clock)'s if it uses `now()`.
@@ -391,18 +410,15 @@ impl Query {
         collations: &Collations,
         recorder: &Rc<Recorder>,
     ) -> Result<(Plan, Params), QueryError> {
-        let find = |(place, name): (usize, &TableName)| {
-            let missing = QueryError::about(if place == 0 { "table" } else { "where" });
-            catalog.table_named(name).cloned().ok_or_else(|| missing(format!("table {name} does not exist")))
-        };
-        let clock = self.0.reads_clock.then(Clock::name);
-        let tables =
-            self.0.tables.iter().chain(&clock).enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
-        self.0.permission.check(&self.0.filter, &tables)?;
+        let tables = self.find_tables(catalog)?;
+        let joined = self.joined().map(|query| query.find_tables(catalog)).collect::<Result<Vec<_>, _>>()?;
+        if self.joined().next().is_some() {
+            recorder.give_up();
+        }
         let allowed = self.returned(&tables[0]).map_err(QueryError::about("columns"))?;
         let mut columns = allowed.clone();
 
-        let mut dependencies = Dependencies::new(&tables);
+        let mut dependencies = Dependencies::new(&[&tables[..], &joined.concat()].concat());
         let aggregate =
             self.bind_aggregate(&tables[0], &mut columns, collations, &mut dependencies, recorder)?;
         let outer = dependencies.on(tables[0].id);
@@ -435,15 +451,10 @@ impl Query {
         });
         bind::filter(&self.0.filter, &tables, collations, &mut dependencies, binding(false))
             .and_then(|filter| {
-                let of_client = self.0.narrowing.as_ref().and_then(|it| it.filter.as_ref());
-                let bind =
-                    |node| bind::filter(node, &[visible], collations, &mut dependencies, binding(true));
-                let of_client = of_client.map(bind).transpose()?;
-                if of_client.as_ref().is_some_and(|it| it.size() > narrowing::MAX_NODES) {
-                    return Err(
-                        "the filter is too large: pass a long list as an array, as in id = ANY($1)".into()
-                    );
-                }
+                let bind = |node: &Node, tables: &[Arc<Table>], is_clients| {
+                    bind::filter(node, tables, collations, &mut dependencies, binding(is_clients))
+                };
+                let of_client = self.bind_clients_filter((&tables[0], visible, &filter), &joined, bind)?;
                 if let Some((zone, advice)) =
                     catalog.zone.as_ref().zip(dependencies.zone_use().and_then(ZoneUse::advice))
                 {
@@ -454,7 +465,7 @@ impl Query {
                 let (table, used_report) = (tables[0].clone(), collations.used_report());
                 planner::plan(
                     self,
-                    (table, clock.and(tables.last())),
+                    (table, tables.last().filter(|_| self.0.reads_clock)),
                     (columns, order),
                     (filter, of_client),
                     dependencies,
@@ -470,6 +481,63 @@ impl Query {
             })
             .map(|(plan, params)| (plan.aggregated(aggregate), params))
             .map_err(QueryError::about("where"))
+    }
+
+    /// Those that its own filter names, and then the clock's if it needs that. It also checks the rules for a permission.
+    fn find_tables(&self, catalog: &Catalog) -> Result<Vec<Arc<Table>>, QueryError> {
+        let find = |(place, name): (usize, &TableName)| {
+            let missing = QueryError::about(if place == 0 { "table" } else { "where" });
+            catalog.table_named(name).cloned().ok_or_else(|| missing(format!("table {name} does not exist")))
+        };
+        let clock = self.0.reads_clock.then(Clock::name);
+        let tables =
+            self.0.tables.iter().chain(&clock).enumerate().map(find).collect::<Result<Vec<_>, _>>()?;
+        self.0.permission.check(&self.0.filter, &tables)?;
+        Ok(tables)
+    }
+
+    /// `joined` has the tables of each shape that the filter names. `bind` is told whether a filter is the client's.
+    fn bind_clients_filter(
+        &self,
+        (table, visible, permission): (&Arc<Table>, Arc<Table>, &Expr),
+        joined: &[Vec<Arc<Table>>],
+        mut bind: impl FnMut(&Node, &[Arc<Table>], bool) -> Checked<Expr>,
+    ) -> Checked<Option<Expr>> {
+        let Some(of_client) = self.clients_filter() else { return Ok(None) };
+        let (mut sides, mut tables) = (Vec::new(), vec![visible.clone()]);
+        if !joined.is_empty() {
+            let (visible, permission) =
+                (joins::renamed(Table::clone(&visible), &of_client.own_name), permission.clone());
+            sides.push(Side {
+                table: table.clone(),
+                visible,
+                permission,
+                lookup_columns: Vec::new(),
+                relations: &[],
+            });
+            for ((name, Joined { queryable_columns, relations, .. }, query), tables) in
+                of_client.joined.iter().zip(joined)
+            {
+                let visible = narrowing::visible_part(
+                    &tables[0],
+                    &query.returned(&tables[0])?,
+                    queryable_columns.as_deref(),
+                );
+                sides.push(Side {
+                    table: tables[0].clone(),
+                    visible: joins::renamed(visible.map_err(|error| error.message)?, name),
+                    permission: bind(&query.0.filter, tables, false)?,
+                    lookup_columns: query.lookup_columns(&tables[0])?,
+                    relations,
+                });
+            }
+            tables = sides.iter().map(|side| side.visible.clone()).collect();
+        }
+        let mut filter = bind(&of_client.syntax, &tables, true)?;
+        if filter.size() + joins::permit(&mut filter, &sides, 0, true)? > narrowing::MAX_NODES {
+            return Err("the filter is too large: pass a long list as an array, as in id = ANY($1)".into());
+        }
+        Ok(Some(filter))
     }
 
     /// An aggregate may name only the shape's `columns`, and leaves of those the primary key and the ones that it reads.

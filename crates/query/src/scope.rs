@@ -45,10 +45,10 @@ impl Shape {
     }
 
     /// Whether [`Plan::narrowing_passes`] is the whole difference between its plan's filter and its scope's. It is not if the
-    /// client's filter uses `now()`, or was found to be false and has taken the place of the shape's.
+    /// client's filter uses `now()` or a subquery, or was found to be false and has taken the place of the shape's.
     pub fn narrows_by_row(&self, plan: &Plan) -> bool {
         match among(conjuncts(&plan.outer().varying)) {
-            Some(filter) => !filter.has(&|op| matches!(op, Op::Now(_))),
+            Some(filter) => !filter.has(&Op::reads_views),
             None => self.narrowing.as_ref().is_some_and(|it| it.filter.is_none()),
         }
     }

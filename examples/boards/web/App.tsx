@@ -2,6 +2,7 @@ import { ClientProvider, useQuery, useStatus, useWrites } from "@sharedview/clie
 import { useCallback, useEffect, useState, useSyncExternalStore } from "react"
 import { createRoot } from "react-dom/client"
 import { Board } from "./Board"
+import { LABELS } from "./Card"
 import { Detail } from "./Detail"
 import { isOffline, setOffline } from "./network"
 import { Avatar, Field, UserChoice } from "./parts"
@@ -10,6 +11,7 @@ import { client, me, url, writes } from "./sync"
 function App() {
   const [assignee, setAssignee] = useParameter("assignee")
   const [search, setSearch] = useParameter("search")
+  const [label, setLabel] = useParameter("label")
   const openTask = useSyncExternalStore(onNavigation, () => location.hash.slice(1))
   const teams = useQuery("teams", { orderBy: 'id COLLATE "C"', limit: 100 })
   const members = useQuery("members")
@@ -30,10 +32,13 @@ function App() {
         <input type="search" ref={showSearch} placeholder="Search" onChange={({ target }) => target.value || setSearch("")}
           onKeyUp={({ key, currentTarget }) => key === "Enter" && setSearch(currentTarget.value)} />
         <UserChoice none="Any assignee" value={assignee} onChange={(id) => setAssignee(id ?? "")} />
+        {LABELS.map((name) => (
+          <label key={name}><input type="checkbox" checked={label === name} onChange={() => setLabel(label === name ? "" : name)} /> {name}</label>
+        ))}
         {team_id && <Field label={`Add a task for ${team_id}`} onEnter={add} />}
       </nav>
       <main data-assignee={assignee || undefined} data-search={search || undefined}>
-        <Board key={`${assignee} ${search}`} assignee={assignee} search={search} />
+        <Board key={`${assignee} ${search} ${label}`} assignee={assignee} search={search} label={label} />
         {openTask && <Detail key={openTask} id={openTask} />}
       </main>
     </>

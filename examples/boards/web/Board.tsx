@@ -7,8 +7,8 @@ import { type Task, writes } from "./sync"
 
 const COLUMNS = [["backlog", "Backlog"], ["todo", "To do"], ["doing", "Doing"], ["done", "Done"]] as const
 
-export function Board({ assignee, search }: { assignee: string; search: string }) {
-  let filter: Filter = { values: [] }
+export function Board({ assignee, search, label }: { assignee: string; search: string; label: string }) {
+  let filter: Filter = label ? { where: "id IN (SELECT task_id FROM labels WHERE name = $1)", values: [label] } : { values: [] }
   if (assignee) filter = and(filter, "assignee_id =", assignee)
   if (search) filter = and(filter, "title ILIKE", `%${search.replace(/[\\%_]/g, "\\$&")}%`)
   const counts = useQuery("tasks", { ...filter, groupBy: ["status"], select: { n: "count(*)" } })

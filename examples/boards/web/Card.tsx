@@ -10,6 +10,8 @@ export const and = ({ where, values }: Filter, condition: string, value: Value):
   values: [...values, value],
 })
 
+export const LABELS = ["bug", "feature", "urgent"]
+
 export const include = { assignee: true, labels: { orderBy: "name" } } as const
 
 /** A task stays the same object until it or one of its related rows changes, so a change renders one card. */

@@ -1,4 +1,5 @@
 import { useQuery, useStatus } from "@sharedview/client/react"
+import { LABELS } from "./Card"
 import { Avatar, EditableText, Field, UserChoice } from "./parts"
 import { writes } from "./sync"
 
@@ -19,7 +20,7 @@ export function Detail({ id }: { id: string }) {
       <EditableText label="Title" value={task.title} onSave={(title) => writes.run("rename", { id, title })} />
       <UserChoice none="Unassigned" value={task.assignee_id} onChange={(assignee_id) => writes.run("assign", { id, assignee_id })} />
       <p>
-        {["bug", "feature", "urgent"].map((name) => (
+        {LABELS.map((name) => (
           <button key={name} className={name} aria-pressed={has(name)} onClick={() => writes.run(has(name) ? "unlabel" : "label", { task_id: id, name })}>
             {name}
           </button>

@@ -64,11 +64,13 @@ export function filterOf(where: string | undefined, values: readonly string[]): 
     text: JSON.stringify(tokens.map((token) => (/^\$\d+$/.test(token) ? [values[Number(token.slice(1)) - 1]] : token))),
     names: tokens.flatMap((token) => nameIn(token) ?? []),
     test: testOf(tokens, values),
+    // The same write may have changed the rows that a subquery reads.
+    hasSubquery: tokens.includes("select"),
   }))
   const filter = (row: TextRow, columns: Columns, isMet?: (condition: Condition) => boolean) => {
     const truths = conditions.map(({ test }) => test(row, columns))
     if (truths.includes(false) || truths.includes(null)) return false
-    return conditions.every((condition, at) => truths[at] ?? isMet?.(condition)) || undefined
+    return conditions.every((it, at) => truths[at] ?? (!it.hasSubquery && isMet?.(it))) || undefined
   }
   return Object.assign(filter, { conditions })
 }
@@ -158,7 +160,7 @@ function comparisonOf([first = "", operator, ...rest]: string[], values: readonl
   if (operator === "is" && ["null", "not null"].includes(rest.join(" "))) {
     return (row) => (left(row) === undefined ? undefined : (left(row) === null) === (rest.length === 1))
   }
-  if (operator === "in" && rest[0] === "(" && rest.at(-1) === ")") {
+  if (operator === "in" && rest[0] === "(" && rest.at(-1) === ")" && !rest.includes("select")) {
     const items = split(listed, ",").map((item) => operandOf(item, values))
     return (row, columns) => some(items.map((item) => equals(left(row), item(row), columns.get(name!))))
   }

@@ -619,6 +619,22 @@ test("a row that is moved during a search stays found, unless the searched text 
   assert.deepEqual(await update({ id: 1, stage: 0, title: "Gone" }), [right, " |  | n=0", " |  | n=0"])
 })
 
+test("no guess puts a row in a list that is filtered by its related rows", async () => {
+  await source.query(`INSERT INTO issues VALUES (30, 1, NULL, 30); INSERT INTO comments VALUES (30, 30, 'ada', false)`)
+  const lists = [
+    "stage = 30 AND id IN (SELECT issue FROM comments WHERE author_id = 'ada')",
+    "stage = 31 AND id IN (SELECT issue FROM comments WHERE author_id = 'ada')",
+    "stage = 31 AND NOT EXISTS (SELECT 1 FROM comments c WHERE c.issue = issues.id)",
+  ].map((where) => client.query("issues", { where }))
+  await Promise.all(lists.map(({ ready }) => ready))
+  const look = () => lists.map(({ rows }) => rows.map(({ id }) => id).join()).join("|")
+  const row = { id: 30, stage: 31 }
+  const [before, { confirmed }, guessed] = [look(), writes.run("update", { table: "issues", row }), look()]
+  await confirmed
+  assert.deepEqual([before, guessed, look()], ["30||", "||", "|30|"])
+  for (const list of lists) list.close()
+})
+
 test("related rows are guessed as Postgres then has them, also from other queries' rows", async () => {
   const include = { assignee: true, comments: { orderBy: "id DESC", limit: 2, include: { author: true } } }
   const queries = [0, 1].map((stage) =>

@@ -8,6 +8,7 @@ mod costly_texts;
 mod database;
 mod failures;
 mod hidden_rows;
+mod joined;
 mod large_transactions;
 mod large_views;
 mod long_absences;

@@ -15,10 +15,12 @@ use sv_model::{Clock, Cursor, Position, Row, Want};
 use sv_query::{Plan, Shape};
 
 use crate::database::{Database, Values, Write, shape};
+use crate::joined::clients_sql;
 use crate::node::{LIMITS, Node};
 use crate::predicate::{self, COLUMNS, Inner, Predicate, TABLES, Window};
 use crate::relations::{self, Relation};
 use crate::totals;
+use sv_query::Joins;
 
 type Rows = BTreeMap<i64, Values>;
 
@@ -70,6 +72,8 @@ struct Run {
     has_slow_rows: bool,
     /// Whether the second half of each predicate, and a window's page, are a client's filter.
     is_narrowed: bool,
+    /// Whether that filter's subqueries name shapes.
+    has_joins: bool,
     /// How many times as many writes each transaction has.
     scale: usize,
     /// The caches' fetches that have had no answer, and the dice that decide when they get one.
@@ -246,6 +250,25 @@ impl Run {
         run
     }
 
+    /// Queries of every kind get a client's filter by related rows.
+    fn of_related_filters(seed: u64) -> Run {
+        let kinds = [Run::of_relations, Run::of_storms, Run::of_aggregates, Run::of_joins];
+        let mut run = kinds
+            .get(seed as usize % 6)
+            .map_or_else(|| Run::new(seed, seed % 6 == 5), |begin| begin(seed / 6));
+        let is_usable = |added: &Predicate| {
+            let mut joins = Joins::default();
+            clients_sql(added, "own", &[0; 3], &mut joins).is_some() && (1..5).contains(&joins.shapes.len())
+        };
+        for (_, predicate) in &mut run.predicates {
+            let added =
+                std::iter::repeat_with(|| Predicate::random(&mut run.rng, 3)).find(is_usable).unwrap();
+            *predicate =
+                Predicate::And(std::mem::replace(predicate, Predicate::Among(0, 0)).into(), added.into());
+        }
+        Run { is_narrowed: true, has_joins: true, ..run }
+    }
+
     /// Gives every query the form of a user's teams' projects, so that users have overlapping needs.
     fn with_teams(mut self) -> Run {
         for (table, predicate) in &mut self.predicates {
@@ -335,6 +358,7 @@ impl Run {
             frequent_failure: None,
             has_slow_rows: false,
             is_narrowed: false,
+            has_joins: false,
             scale: 1,
             fetches: (Vec::new(), dice),
         }
@@ -419,7 +443,18 @@ impl Run {
                 [0, 1, 2].map(|n| self.rng.random_range(0..=n * self.domain / 3)),
             );
             let window = self.orders.get(predicate).map(|order| order.variant(&mut self.rng, self.domain));
-            let own = shape(TABLES[table], &self.filter(predicate, &params, window.as_ref()));
+            let mut own = shape(TABLES[table], &self.filter(predicate, &params, window.as_ref()));
+            if let (true, Predicate::And(_, added), Some(narrowing)) =
+                (self.has_joins, &self.predicates[predicate].1, &mut own.narrowing)
+            {
+                let mut joins = Joins { own_name: "own".into(), ..Joins::default() };
+                let sql = clients_sql(added, "own", &params, &mut joins).expect("a client may ask it");
+                narrowing.filter = narrowing
+                    .filter
+                    .as_ref()
+                    .map(|it| it.replacen(&added.sql(TABLES[table], &params), &sql, 1));
+                narrowing.joins = Some(joins.into());
+            }
             let relations = relations::included(self.relations_of(predicate), &params);
             let id = self.node.subscribe_to(&Shape { relations, ..own });
             self.subscriptions.push(Subscription {
@@ -769,6 +804,11 @@ fn every_state_of_a_narrowed_shape_is_right() {
 #[test]
 fn every_state_is_right_under_not_in_with_several_columns() {
     run_seeds(Run::of_negated_rows);
+}
+
+#[test]
+fn every_state_is_right_under_a_clients_subqueries() {
+    run_seeds(Run::of_related_filters);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sv_model::Position;
-use sv_query::{Related, Shape};
+use sv_query::{Joined, Related, Shape};
 use sv_serve::{FirstSync, Handle, Receipt, Refusal, Seal};
 
 use super::cipher::Cipher;
@@ -49,6 +49,9 @@ impl Holder {
         // window that a shape imposes pass for one that its client chose.
         let key = shape.narrowing.as_ref().map_or(key, |it| {
             cipher.sign(&("narrowed", key, &shape.table, &shape.columns, &it.filter, &it.params))
+        });
+        let key = shape.joined().fold(key, |key, (name, Joined { shape, .. })| {
+            cipher.sign(&("joined", key, name, &shape.table, Holder::behind_proxy(cipher, shape, None).key))
         });
         let key = shape.relations.iter().fold(key, |key, Related { link, shape }| {
             cipher.sign(&("related", key, link, &shape.table, Holder::behind_proxy(cipher, shape, None).key))

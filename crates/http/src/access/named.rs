@@ -225,7 +225,8 @@ impl NamedShape {
                 grouping.map_or("limit", |_| "select")
             }));
         }
-        let narrowing = Narrowing { filter, params, queryable_columns: self.queryable_columns() };
+        let narrowing =
+            Narrowing { filter, params, queryable_columns: self.queryable_columns(), joins: None };
         Ok(Shape { narrowing: Some(Box::new(narrowing)), window, grouping, ..shape })
     }
 

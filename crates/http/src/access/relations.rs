@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::Deserialize;
 use serde_json::Value;
-use sv_query::{Link, MAX_RELATIONS, QueryError, Related, Shape, Window};
+use sv_query::{Joined, Joins, Link, MAX_RELATIONS, QueryError, Related, Shape, Window};
 
 use super::named::{NamedShape, Relation};
 use super::parameters::{Parameters, refuse_blank};
@@ -55,6 +55,38 @@ pub(crate) fn included(
     let mut all = Vec::new();
     add_included(shapes, (named, &include), request, &mut all)?;
     Ok(all)
+}
+
+/// Adds the shapes that the subqueries of a client's filter name, each as the holder of these claims may see it. One to which no
+/// relation leads is left out, so that the filter is refused whether or not it exists.
+pub(crate) fn with_joins(
+    shapes: &Shapes,
+    (named, mut shape): (&NamedShape, Shape),
+    (claims, parameters): (&Value, &Parameters),
+) -> Result<Shape, Problem> {
+    let Some(narrowing) = &mut shape.narrowing else { return Ok(shape) };
+    let wanted = Joins::names_in(narrowing.filter.as_deref().unwrap_or_default());
+    if wanted.is_empty() {
+        return Ok(shape);
+    }
+    let (own_name, _) = shapes.iter().find(|(_, it)| std::ptr::eq(&***it, named)).expect("it is among them");
+    let (mut joined, mut parents) = (BTreeMap::<String, Joined>::new(), vec![own_name]);
+    while let Some(parent) = parents.pop() {
+        for Relation { shape: name, on, .. } in
+            shapes[parent].relations().values().filter(|it| wanted.contains(&it.shape))
+        {
+            if !joined.contains_key(name) {
+                let (shape, queryable_columns) =
+                    (shapes[name].whole(claims, parameters)?, shapes[name].queryable_columns());
+                joined.insert(name.clone(), Joined { shape, queryable_columns, relations: Vec::new() });
+                parents.extend((name != own_name).then_some(name));
+            }
+            let relations = &mut joined.get_mut(name).expect("it has been added").relations;
+            relations.push((parent.clone(), on.clone().into_iter().collect()));
+        }
+    }
+    narrowing.joins = Some(Box::new(Joins { own_name: own_name.clone(), shapes: joined }));
+    Ok(shape)
 }
 
 /// Adds the relations of the last one in `all`, or of the query's own rows if there is none yet.

@@ -128,8 +128,9 @@ impl Access {
             ..shapes.file.requested(named, &token.claims, parameters)?
         };
         let rests_on_a_claim = |name: &str| shapes.get(name).is_none_or(|(it, _)| it.rests_on_a_claim());
-        let can_lapse =
-            rests_on_a_claim(name) || shape.relations.iter().any(|it| rests_on_a_claim(&it.link.shape));
+        let can_lapse = rests_on_a_claim(name)
+            || shape.relations.iter().any(|it| rests_on_a_claim(&it.link.shape))
+            || shape.joined().any(|(name, _)| rests_on_a_claim(name));
         let term = can_lapse.then(|| Term::of(&token.claims));
         let holder = Holder::of_token(&self.cipher, &shape, &token.user).during(term);
         let holder = holder.issued(super::newcomers::issued_at(&token.claims));

@@ -116,9 +116,10 @@ impl ShapesFile {
         added: Shape,
     ) -> Result<Shape, AccessError> {
         let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(request).finish();
-        let shape =
-            Parameters::parse(&query).and_then(|parameters| self.requested(named, claims, &parameters));
-        let shape = shape.and_then(|shape| Ok(named.narrowed(shape, added)?));
+        let shape = Parameters::parse(&query).and_then(|parameters| {
+            let shape = named.narrowed(self.requested(named, claims, &parameters)?, added)?;
+            relations::with_joins(&self.shapes, (named, shape), (claims, &parameters))
+        });
         shape.map_err(|problem| AccessError(format!("the request gets a {problem}")))
     }
 
@@ -129,6 +130,7 @@ impl ShapesFile {
         parameters: &Parameters,
     ) -> Result<Shape, Problem> {
         let shape = named.shape(claims, parameters)?;
+        let shape = relations::with_joins(&self.shapes, (named, shape), (claims, parameters))?;
         Ok(Shape { relations: relations::included(&self.shapes, named, (claims, parameters))?, ..shape })
     }
 

@@ -25,6 +25,7 @@ impl AllowedTables {
 
     pub fn check(&self, shape: &Shape) -> Result<(), Problem> {
         shape.relations.iter().try_for_each(|related| self.check(&related.shape))?;
+        shape.joined().try_for_each(|(_, joined)| self.check(&joined.shape))?;
         let sql = blake3::Hasher::new()
             .update(&shape.table.len().to_le_bytes())
             .update(shape.table.as_bytes())

@@ -193,7 +193,7 @@ fn text(seed: u64) -> (Shape, Vec<&'static str>) {
     if random.random() {
         let (filter, more) = draw(random, false);
         shape.narrowing =
-            Some(Narrowing { filter: Some(filter), params: blank(&more), queryable_columns: None }.into());
+            Some(Narrowing { filter: Some(filter), params: blank(&more), ..Narrowing::default() }.into());
         columns.extend(more);
     }
     match random.random_range(0..6) {
@@ -284,7 +284,7 @@ fn what_applications_write_is_planned_once() {
         let narrowed = |user: &str, values: &[&str]| {
             let Shape { filter, params, .. } = schema::shape("a", filter, values);
             let named = schema::shape("a", "i8 IN (SELECT x.i8 FROM x WHERE x.i4 = $1)", &[user]);
-            let narrowing = Some(Narrowing { filter, params, queryable_columns: None }.into());
+            let narrowing = Some(Narrowing { filter, params, ..Narrowing::default() }.into());
             Shape { narrowing, origins: [(1, Origin::Claim)].into(), ..named }
         };
         let plain = values.map(|values| schema::shape("a", filter, values));
@@ -314,7 +314,7 @@ fn a_recipe_gives_up_just_where_planning_takes_another_course() {
         let mut templates = Templates::new(&catalog, KeyChoice::Any);
         let mut ask = |value: &String| {
             let (filter, params) = (Some(of_client.into()), [(1, value.clone())].into());
-            let narrowing = Some(Narrowing { filter, params, queryable_columns: None }.into());
+            let narrowing = Some(Narrowing { filter, params, ..Narrowing::default() }.into());
             templates.ask(&Shape { narrowing, ..schema::shape("a", own, &[]) })
         };
         assert_eq!(ask(&values[0]), Ok(false), "{of_client}");

@@ -124,6 +124,11 @@ pub fn filters(shape: &Shape) -> Result<Vec<Vec<Item>>> {
             }
         }
     }
+    if let Some((name, _)) = shape.joined().next() {
+        anyhow::bail!(
+            "Postgres cannot test a subquery of the shape `{name}`: ask about that shape's row by itself"
+        );
+    }
     let of_client = shape.narrowing.iter().map(|it| (&it.filter, &it.params));
     let given = [(&shape.filter, &shape.params)].into_iter().chain(of_client);
     let filled = |(filter, values): (&Option<String>, _)| {

@@ -11,6 +11,7 @@ mod large_frames;
 mod narrowing;
 mod newcomers;
 mod opening;
+mod related_filters;
 mod secrets;
 mod skew;
 mod slips;
