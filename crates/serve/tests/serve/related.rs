@@ -7,6 +7,7 @@ use futures::FutureExt;
 use rand::prelude::*;
 use sv_engine::LATEST;
 use sv_model::{Position, Row};
+use sv_ports::Tab;
 use sv_query::{Link, Plan, Related, RowsPassed, Shape};
 use sv_serve::{Config, Event, Feed, Operation, Serve, Subscription};
 use tokio::time::{sleep, timeout};
@@ -104,14 +105,14 @@ async fn hidden_comments_neither_make_a_lens_give_up_nor_count_against_its_user(
     let (world, _) = tracker().await;
     world.commit((1000..6000).map(|id| put(COMMENTS, id, 0, 2)));
     let serve = world.serve(Config { page_bytes: 1 << 10, ..Config::default() }).await;
-    let mut charged = Vec::new();
+    let (tab, mut charges) = Tab::open();
     for of_comments in ["", " ORDER BY id DESC LIMIT 5", " NARROWED BY 1 / (team - 2) < 0"] {
-        let subscription = list(&serve, of_comments).await;
+        let mut subscription = list(&serve, of_comments).await;
+        subscription.charge_to(tab.clone());
         assert_eq!(subscription.first_sync(LATEST, None).await.unwrap().rows.len(), 12);
-        charged.push(subscription.take_source_bytes());
     }
     // The store counts a byte for each group. The scope reads the user's teams, and the issues of one.
-    assert_eq!(charged.iter().sum::<u64>(), 2);
+    assert_eq!(Tab::take_sum(&mut charges), 2);
     assert_eq!(serve.status().subscriptions, 1);
 }
 
