@@ -194,6 +194,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Screens at `73920182`](screens-at-73920182.md): the row cache and shared plans save 5% of the cores, first syncs are slower, and no size passes.
 - [Lenses](lenses.md): narrowed queries are derived from their named shape's subscription, exactly. They lost until plans were shared.
 - [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.
+- [Filters by a related row](related-filters.md): a client's subquery is the named shape's own filter, with the client's conditions tested last.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
 - [Screens](screens.md): the mix costs five times its budget, and collapsed in two ways.
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.

@@ -63,6 +63,7 @@ The sizes are estimates for Kestrel's tasks. A reader that needs deleted rows wh
 | reason | why |
 |---|---|
 | `time` | A filter with `now()` changes its answer when no row changes. |
+| `subquery` | [So does one with a subquery](related-filters.md), which needs views of its own. |
 | `scan` | The scope would hear of every change to the table. |
 | `own_key` | The client's filter has a selective key, and the scope is absent or crowded. One task's comments would otherwise start a scope of all that the user may see. |
 | `popular` | Eight clients of a scope with over 256 have the same query. One subscription then costs less than their lenses. |
