@@ -33,7 +33,7 @@ use crate::transport::problem::Problem;
 
 /// A shape whose token has expired waits for its last checkpoint until no changes have been sent for this long.
 const LAST_CHECKPOINT_PATIENCE: Duration = Duration::from_secs(10);
-/// A heartbeat is sent early by up to one part in this many of its interval, so that one wake-up of each thread serves many.
+/// A heartbeat is sent early by up to about one part in this many of its interval, so that one wake-up of each thread serves many.
 const HEARTBEAT_STEPS: u32 = 128;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -336,7 +336,9 @@ impl Session {
     }
 
     fn heartbeat_after(&self, sent: Instant) -> Instant {
-        let (due, step) = (sent + self.heartbeat, (self.heartbeat / HEARTBEAT_STEPS).as_nanos().max(1));
+        // Each channel has an interval of its own, so the step must be rounded too.
+        let step = (self.heartbeat / HEARTBEAT_STEPS).as_nanos().next_power_of_two();
+        let due = sent + self.heartbeat;
         due - Duration::from_nanos(((due - self.admission.node.began).as_nanos() % step) as u64)
     }
 
