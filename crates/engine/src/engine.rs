@@ -3,7 +3,6 @@
 mod relations;
 mod scopes;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -202,11 +201,9 @@ impl Engine {
     /// The plans that have work in hand, each with a position that all its live subscriptions have reached. All other
     /// live subscriptions are at the frontier. Neither is true of those that [are opening](Engine::is_opening).
     pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
-        let own = self.live.busy_plans().into_iter();
-        let mut held = BTreeMap::from_iter(own.filter_map(|plan| Some((plan, self.live.held_back(plan)?))));
-        for (plan, position) in self.plans_held_by_relations() {
-            held.entry(plan).and_modify(|own| *own = position.min(*own)).or_insert(position);
-        }
+        let mut held = Vec::from_iter(self.live.held_back().chain(self.plans_held_by_relations()));
+        held.sort_unstable();
+        held.dedup_by_key(|(plan, _)| *plan);
         held.into_iter()
     }
 

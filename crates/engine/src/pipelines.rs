@@ -1,6 +1,6 @@
 //! Live delivery for all plans: each batch goes to the pipelines that it concerns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use sv_model::Batch;
@@ -22,6 +22,8 @@ use crate::writer::Changed;
 #[derive(Default)]
 pub struct Pipelines {
     by_plan: BTreeMap<PlanId, Pipeline>,
+    /// At least those that have [work of their own](Pipeline::is_busy). A batch costs nothing for the others.
+    busy: BTreeSet<PlanId>,
     meter: Meter,
     large: LargeTransactions,
 }
@@ -29,9 +31,11 @@ pub struct Pipelines {
 impl Pipelines {
     /// Whatever several plans hold is counted once. Those that keep batches all keep the latest.
     pub fn bytes(&self, live: &Live) -> usize {
+        let busy = self.busy.iter().map(|plan| &self.by_plan[plan]);
         self.meter.bytes_of_all_plans()
-            + self.by_plan.values().map(Pipeline::batch_bytes).max().unwrap_or(0)
-            + self.by_plan.values().map(|it| it.unshared_bytes(live)).sum::<usize>()
+            + busy.clone().map(Pipeline::batch_bytes).max().unwrap_or(0)
+            + busy.map(Pipeline::move_bytes).sum::<usize>()
+            + live.routed_bytes()
     }
 
     /// The bound on [`Pipelines::bytes`] just now, for all of a node's engines together.
@@ -40,11 +44,13 @@ impl Pipelines {
     }
 
     pub fn of(&mut self, plan: PlanId) -> &mut Pipeline {
+        self.busy.insert(plan);
         self.by_plan.entry(plan).or_insert_with(|| Pipeline::new(plan, self.meter.for_plan()))
     }
 
     pub fn close(&mut self, worker: &mut Worker, live: &mut Live, plan: PlanId) {
         self.by_plan.remove(&plan).into_iter().for_each(|pipeline| pipeline.close(worker, live));
+        self.busy.remove(&plan);
         live.close(plan);
     }
 
@@ -60,12 +66,13 @@ impl Pipelines {
         worker.counters.split_transactions +=
             u64::from(!batch.to.is_whole() && batch.from.position != batch.to.position);
         self.large.follow(batch, worker.now, shared.tuning.limits.buffer_bytes);
-        for (plan, _) in self.by_plan.iter().filter(|(_, pipeline)| pipeline.is_waiting()) {
+        for plan in self.busy.iter().filter(|plan| self.by_plan[plan].is_waiting()) {
             changed.entry(*plan).or_default();
         }
         for (plan, Changed { rows, views }) in changed {
             self.of(plan).follow(shared, worker, live, batch, (rows, views));
         }
+        self.busy.retain(|plan| self.by_plan[plan].is_busy());
         self.fit_in_memory(shared, worker, live);
         if shared.mark.is_whole() {
             worker.parked.drain(..).for_each(|task| worker.scheduler.wake(task));
@@ -81,6 +88,7 @@ impl Pipelines {
             live.tick(shared, worker, *plan);
             !pipeline.is_idle(live)
         });
+        self.busy.retain(|plan| self.by_plan.get(plan).is_some_and(Pipeline::is_busy));
         self.large.tick(worker.now, &shared.tuning.large_transaction_room);
         self.fit_in_memory(shared, worker, live);
     }

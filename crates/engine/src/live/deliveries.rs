@@ -82,6 +82,10 @@ impl Deliveries {
         self.pending.is_empty() && self.fences.is_empty()
     }
 
+    pub fn is_deciding(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
     pub fn bytes(&self) -> usize {
         self.routed * ROUTED_BYTES
     }

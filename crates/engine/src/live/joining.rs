@@ -26,6 +26,8 @@ const VIEWS_AVERAGED: usize = 128;
 pub struct Live {
     /// For the plans that have any in hand.
     by_plan: BTreeMap<PlanId, Deliveries>,
+    /// At least those of them in which a subscription has rows left to decide. A slice of work costs nothing for the others.
+    deciding: BTreeSet<PlanId>,
     pub(super) barriers: AllBarriers,
     pub(super) tick_pages: TickPages,
     /// The bytes of the latest moves, and the number of views that they were for.
@@ -34,11 +36,12 @@ pub struct Live {
 
 impl Live {
     pub fn new() -> Live {
-        let (by_plan, barriers, tick_pages) = Default::default();
-        Live { by_plan, barriers, tick_pages, moved: (0, VIEWS_AVERAGED / 8) }
+        let (by_plan, deciding, barriers, tick_pages) = Default::default();
+        Live { by_plan, deciding, barriers, tick_pages, moved: (0, VIEWS_AVERAGED / 8) }
     }
 
     fn of(&mut self, plan: PlanId) -> &mut Deliveries {
+        self.deciding.insert(plan);
         self.by_plan.entry(plan).or_insert_with(|| Deliveries::new(plan))
     }
 
@@ -63,10 +66,25 @@ impl Live {
         self.by_plan.keys().copied().chain(self.barriers.plans()).collect()
     }
 
-    /// A position that all the plan's live subscriptions have reached, unless they are all at the frontier.
-    pub fn held_back(&self, plan: PlanId) -> Option<Position> {
-        let deciding = self.deliveries(plan).and_then(Deliveries::held_back);
-        deciding.into_iter().chain(self.barriers.of(plan).earliest()).min()
+    /// Some plans, each with a position. A plan's live subscriptions have all reached the least of its positions, or the
+    /// frontier if it has none.
+    pub fn held_back(&self) -> impl Iterator<Item = (PlanId, Position)> {
+        let deciding = self.deciding.iter().filter_map(|plan| Some((*plan, self.by_plan[plan].held_back()?)));
+        deciding
+            .chain(self.barriers.plans().filter_map(|plan| Some((plan, self.barriers.of(plan).earliest()?))))
+    }
+
+    /// The memory of all plans' lists of rows to decide.
+    pub fn routed_bytes(&self) -> usize {
+        self.deciding.iter().map(|plan| self.by_plan[plan].bytes()).sum()
+    }
+
+    /// It must follow anything that may give a plan's subscriptions rows to decide, unless that went through [`Live::of`].
+    fn review(&mut self, plan: PlanId) {
+        match self.by_plan.get(&plan).is_some_and(Deliveries::is_deciding) {
+            true => self.deciding.insert(plan),
+            false => self.deciding.remove(&plan),
+        };
     }
 
     /// Forgets a subscription that has ended.
@@ -79,6 +97,7 @@ impl Live {
     pub fn close(&mut self, plan: PlanId) {
         self.barriers.close(plan);
         self.by_plan.remove(&plan);
+        self.review(plan);
     }
 
     pub(super) fn note_move(&mut self, bytes: usize, views: usize) {
@@ -141,6 +160,7 @@ impl Live {
         if !(routed.posts.is_empty() && routed.by_key.is_empty()) {
             let deliveries = self.by_plan.entry(plan).or_insert_with(|| Deliveries::new(plan));
             deliveries.post(shared, worker, self.barriers.of(plan), (span, routed), is_bulk);
+            self.review(plan);
         }
     }
 
@@ -157,9 +177,10 @@ impl Live {
 
     /// Lets go of all the rows that are kept only because windows were spared them. Returns whether there were any.
     pub(super) fn release_skipped(&mut self, shared: &Shared, worker: &mut Worker, plan: PlanId) -> bool {
-        self.by_plan
-            .get_mut(&plan)
-            .is_some_and(|it| it.release_skipped(shared, worker, self.barriers.of(plan)))
+        let had_any = (self.by_plan.get_mut(&plan))
+            .is_some_and(|it| it.release_skipped(shared, worker, self.barriers.of(plan)));
+        self.review(plan);
+        had_any
     }
 
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, plan: PlanId) {
@@ -168,6 +189,7 @@ impl Live {
         if deliveries.is_idle() {
             self.by_plan.remove(&plan);
         }
+        self.review(plan);
     }
 
     pub fn deliver(
@@ -179,6 +201,9 @@ impl Live {
     ) {
         if let Some(deliveries) = self.by_plan.get_mut(&plan) {
             deliveries.run(shared, worker, self.barriers.of(plan), (id, scale), budget);
+            if !deliveries.is_deciding() {
+                self.deciding.remove(&plan);
+            }
         }
     }
 

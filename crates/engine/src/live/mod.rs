@@ -128,22 +128,27 @@ impl Pipeline {
             && !self.uncommitted.is_unwanted)
     }
 
+    /// Whether it has anything in hand that it has not posted.
+    pub fn is_busy(&self) -> bool {
+        self.is_waiting() || !self.moves.is_empty()
+    }
+
     pub fn is_idle(&self, live: &Live) -> bool {
-        !self.is_waiting() && self.moves.is_empty() && live.deliveries(self.plan).is_none()
+        !self.is_busy() && live.deliveries(self.plan).is_none()
     }
 
     /// Its memory, as if it shared nothing with other plans.
     pub fn bytes(&self, live: &Live) -> usize {
-        self.meter.bytes() + self.batch_bytes() + self.unshared_bytes(live)
+        let routed = live.deliveries(self.plan).map_or(0, Deliveries::bytes);
+        self.meter.bytes() + self.batch_bytes() + self.move_bytes() + routed
     }
 
     pub fn batch_bytes(&self) -> usize {
         self.batches.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    pub fn unshared_bytes(&self, live: &Live) -> usize {
-        self.moves.values().map(|(_, rows)| rows.bytes()).sum::<usize>()
-            + live.deliveries(self.plan).map_or(0, Deliveries::bytes)
+    pub fn move_bytes(&self) -> usize {
+        self.moves.values().map(|(_, rows)| rows.bytes()).sum()
     }
 
     fn asker(&self, job: Job) -> Asker {
