@@ -5,6 +5,7 @@
 
 mod clients;
 mod data;
+mod desk;
 mod options;
 mod reader;
 mod report;

@@ -26,7 +26,7 @@ pub struct Options {
     pub quick: bool,
     #[arg(long, value_delimiter = ',')]
     pub subscriptions: Vec<u32>,
-    /// The rows or values in a transaction. For `wide`, the bytes in the value, and for `schema`, the tables.
+    /// The rows or values in a transaction. For `wide`, the bytes in the value, for `schema`, the tables, and for `tenants`, the largest's rows.
     #[arg(long, value_delimiter = ',')]
     pub sizes: Vec<u32>,
     #[arg(long, value_enum, value_delimiter = ',')]
@@ -64,6 +64,12 @@ pub struct Options {
     /// Where to write every row and target.
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+    /// For `tenants`: what --json wrote for another build, with which the targets compare this one.
+    #[arg(long, value_name = "FILE")]
+    pub baseline: Option<PathBuf>,
+    /// For `tenants`: where `perf record` is to write a profile of the engine for each row.
+    #[arg(long, value_name = "FOLDER")]
+    pub profiles: Option<PathBuf>,
     /// Where to write the measurements of `sizes`, for `plots.mjs` to draw.
     #[arg(long, value_name = "FILE")]
     pub points: Option<PathBuf>,
@@ -93,6 +99,8 @@ pub enum Scenario {
     Filters,
     /// The same filters: a resume after each of several absences, beside a first sync.
     Resume,
+    /// A support desk with tenants of 100 to 500,000 rows: the CPU for a first screen, a query, a delivery, a resume and a grant.
+    Tenants,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]

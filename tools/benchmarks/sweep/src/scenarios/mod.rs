@@ -8,6 +8,7 @@ mod first_sync;
 mod resume;
 mod schema;
 mod sizes;
+mod tenants;
 mod wide;
 
 use anyhow::Result;
@@ -23,6 +24,7 @@ pub async fn run(scenario: Scenario, options: &Options, report: &mut Report) -> 
         Scenario::Schema => schema::run(options, report).await,
         Scenario::Sizes => sizes::run(options, report).await,
         Scenario::Backfill => backfill::run(options, report).await,
+        Scenario::Tenants => tenants::run(options, report).await,
         Scenario::Wide => wide::run(options, report).await,
         Scenario::FirstSync => first_sync::run(options, report).await,
         Scenario::Behind | Scenario::Recovery => catch_up::run(scenario, options, report).await,
