@@ -26,7 +26,7 @@ pub enum Bundle {
     Rows { rows: HeldRows, sorted: Sorted, decided: Decided },
     /// The union of other bundles.
     Union { parts: Vec<Arc<Bundle>>, rows: usize, sorted: Sorted, decided: Decided },
-    /// Only a window is given these.
+    /// Only a window or a scope is given these.
     Cuts(Vec<Cut>),
 }
 
@@ -36,6 +36,12 @@ pub struct Cut {
     pub position: Position,
     pub xid: Xid,
     pub key: SortKey,
+}
+
+impl Cut {
+    pub fn whole(position: Position, xid: Xid) -> Cut {
+        Cut { position, xid, key: SortKey::all().start }
+    }
 }
 
 fn undecided(is_certain: bool) -> Decided {

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Cursor, Group, Position, Priority, SortKey, Want, planted};
+use sv_model::{Cursor, Group, Position, Priority, Want, planted};
 use sv_query::{CommonConditions, EvalError};
 
 use crate::budget::{Budget, Turn};
@@ -467,7 +467,7 @@ impl Cohort {
                 .find(|it| it.position == position)
                 .map(|it| it.xid)
                 .or_else(|| Some(deltas.next()?.xid));
-            Some(Cut { position, xid: xid?, key: SortKey::all().start })
+            Some(Cut::whole(position, xid?))
         });
         let mut changes = sifting.kept;
         changes.retain(|change| reading.end.includes(change.order()));

@@ -82,7 +82,8 @@ impl Engine {
                 self.writer.start(checkpoint);
             }
             Input::Batch(batch) => self.follow(&batch),
-            Input::Subscribe { query, plan, params } => self.subscribe(query, plan, params),
+            Input::Subscribe { query, plan, params } => self.subscribe(query, (plan, false), params),
+            Input::SubscribeScope { query, plan, params } => self.subscribe(query, (plan, true), params),
             Input::Unsubscribe(id) => self.end(id, Ending::Unsubscribed),
             Input::FirstSync { request, subscription, at, after } => {
                 let Some(&Subscription { plan, user, .. }) = worker.subscriptions.get(subscription) else {
@@ -340,7 +341,7 @@ impl Engine {
         self.follow_related(batch, views);
     }
 
-    fn subscribe(&mut self, query: u64, plan: Arc<Plan>, params: Params) {
+    fn subscribe(&mut self, query: u64, (plan, is_scope): (Arc<Plan>, bool), params: Params) {
         let shared @ Shared { tuning, epoch, catalog, .. } = self.shared();
         let [subscriptions, constant_bytes, _] = self.usage_of_node();
         if subscriptions >= tuning.limits.max_subscriptions || constant_bytes > tuning.limits.constant_bytes()
@@ -349,7 +350,7 @@ impl Engine {
         }
         let (identity, began) = (identity(*epoch, catalog, query, &plan), shared.frontier());
         let Engine { writer, worker, .. } = self;
-        let (plan, delivered, fell_behind) = (writer.share_plan(plan), None, None);
+        let (plan, delivered, fell_behind) = (writer.share_plan(plan, is_scope), None, None);
         let subscription = Subscription {
             plan,
             params,

@@ -3,16 +3,18 @@
 //! Live delivery and catch-up both end here. Either may offer a subscription more candidates than concern it,
 //! in any order and more than once. What comes out depends only on the query and the log.
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use sv_model::{Position, Row, planted};
+use sv_model::{Position, Row, Xid, planted};
 use sv_query::{EvalError, Plan};
 
 use crate::budget::Budget;
 use crate::bundle::Bundle;
 use crate::event::{Candidate, Event, Operation};
+use crate::gaps;
 use crate::ids::Set;
 use crate::plan::SharedPlan;
 use crate::probe::{Memo, Probe, Reader};
@@ -155,6 +157,9 @@ pub struct Evaluation {
     events: Vec<Event>,
     /// All the events instead, if they are just those of a bundle that was decided for everybody.
     shared: Option<Arc<[Event]>>,
+    /// The transactions for which a scope gets a gap, and how many events make one.
+    gaps: BTreeMap<Position, Xid>,
+    most_events: usize,
 }
 
 impl Evaluation {
@@ -162,8 +167,19 @@ impl Evaluation {
         let mut todo: SmallVec<_> = bundles.map(|bundle| (bundle, 0)).collect();
         todo.reverse();
         let decided = (todo.len() > 1).then(Set::default);
-        let (opened, memo, events, shared) = Default::default();
-        Evaluation { after, posted: todo.len(), todo, opened, decided, memo, events, shared }
+        let (opened, memo, events, shared, gaps) = Default::default();
+        Evaluation {
+            after,
+            posted: todo.len(),
+            todo,
+            opened,
+            decided,
+            memo,
+            events,
+            shared,
+            gaps,
+            most_events: usize::MAX,
+        }
     }
 
     /// Returns whether every candidate has been decided.
@@ -172,6 +188,9 @@ impl Evaluation {
         let moves_whole_groups = reader.plan.outer().keyed && reader.plan.only_index().is_some();
         // Under one or two subqueries, deciding a row again is about as quick as finding that it has been decided.
         let may_repeat = reader.plan.plan.selects.len() > 3;
+        if reader.plan.is_scope {
+            self.most_events = gaps::most_events(reader.plan);
+        }
         while let (depth, Some((bundle, done))) = (self.todo.len(), self.todo.last_mut()) {
             if depth == self.posted {
                 if budget.is_spent() {
@@ -180,7 +199,12 @@ impl Evaluation {
                 self.posted -= 1;
                 if let Some(events) = decide_for_all(reader.plan, bundle, budget) {
                     let had = events.iter().take_while(|event| event.is_within(&self.after)).count();
-                    if had == 0 && depth == 1 && self.events.is_empty() {
+                    if had == 0
+                        && depth == 1
+                        && self.events.is_empty()
+                        && self.gaps.is_empty()
+                        && events.len() <= self.most_events
+                    {
                         self.shared = Some(events.clone());
                     } else {
                         budget.charge(1 + events.len());
@@ -202,7 +226,14 @@ impl Evaluation {
                     }
                     continue;
                 }
-                Bundle::Cuts(_) => unreachable!("only a window is cut"),
+                Bundle::Cuts(cuts) => {
+                    assert!(reader.plan.is_scope, "a client would be sent a gap");
+                    let later = cuts.iter().filter(|cut| cut.position > self.after.complete());
+                    self.gaps.extend(
+                        later.filter(|_| !planted!("gap-not-announced")).map(|cut| (cut.position, cut.xid)),
+                    );
+                    &[]
+                }
             };
             let mut last_move: Option<(Position, Option<Operation>)> = None;
             for candidate in rows {
@@ -215,6 +246,7 @@ impl Evaluation {
                     candidate.is_moved && !decided.insert(Offer(candidate.clone()))
                 };
                 if self.after.includes(candidate.order())
+                    || self.gaps.contains_key(&candidate.position)
                     || self.decided.as_mut().filter(|_| may_repeat).is_some_and(is_repeated)
                 {
                     continue;
@@ -230,6 +262,15 @@ impl Evaluation {
                 last_move =
                     (moves_whole_groups && candidate.is_moved).then_some((candidate.position, operation));
                 self.events.extend(operation.map(|operation| Event::of_row(operation, candidate)));
+                // A bundle has its rows in order, so most large transactions are noticed here.
+                let earlier = self.events.len().checked_sub(self.most_events.saturating_add(1));
+                if earlier.is_some_and(|it| {
+                    [it, it + self.most_events / 2]
+                        .iter()
+                        .all(|it| self.events[*it].candidate.position == candidate.position)
+                }) {
+                    self.gaps.insert(candidate.position, candidate.xid);
+                }
             }
             self.todo.pop();
         }
@@ -244,6 +285,14 @@ impl Evaluation {
             return events;
         } else if !Event::are_same(&self.events, previous) {
             Event::put_in_order(&mut self.events);
+        }
+        if self.events.len() > self.most_events || !self.gaps.is_empty() {
+            let transactions = self.events.chunk_by(|a, b| a.candidate.position == b.candidate.position);
+            let large = transactions.filter(|it| it.len() > self.most_events).map(|it| &it[0].candidate);
+            self.gaps.extend(large.map(|it| (it.position, it.xid)));
+            self.events.retain(|event| !self.gaps.contains_key(&event.candidate.position));
+            self.events.extend(self.gaps.into_iter().map(|(position, xid)| Event::gap(position, xid)));
+            self.events.sort_by_key(|event| event.candidate.position);
         }
         Event::share(self.events, previous)
     }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use sv_model::{Cursor, EvalError, Group, Key, Position, Row, SortKey, Xid, planted};
+use sv_model::{ArrangementId, Cursor, EvalError, Group, Key, Position, Row, SortKey, Xid, planted};
 use sv_query::RowMemo;
 
 use crate::encodings::{Encoding, Encodings};
@@ -28,6 +28,8 @@ pub struct Relation(pub u16);
 impl Relation {
     /// The rows of the table that the query names. The others are its [relations](sv_query::Plan::relations).
     pub const OUTER: Relation = Relation(0);
+    /// An aggregate's result. Each row is a [difference](sv_query::Difference), which stands for any number of changed rows.
+    pub const TOTALS: Relation = Relation(u16::MAX);
 }
 
 /// An insert sends the candidate's `after`, a delete sends its `before`, and an update is made from both.
@@ -52,6 +54,17 @@ impl Event {
             Operation::Delete => -1,
         };
         Event { operation, relation: Relation::OUTER, weight, candidate: candidate.clone() }
+    }
+
+    pub(crate) fn gap(position: Position, xid: Xid) -> Event {
+        let group = Group { arrangement: ArrangementId(0), key: Key::default() };
+        let at = Cursor { position, group, primary_key: Key::default() };
+        Event::of_row(Operation::Update, &Candidate::changed(at, xid, None, None).into())
+    }
+
+    /// Whether it says only that a transaction may have done anything to a scope's rows. It is that transaction's one event.
+    pub fn is_gap(&self) -> bool {
+        self.candidate.before.is_none() && self.candidate.after.is_none()
     }
 
     /// Whether a client that has come so far has been given the event.

@@ -30,6 +30,13 @@ pub enum Input {
         plan: Arc<Plan>,
         params: Params,
     },
+    /// The same for a *scope*, from which the driver derives narrower queries. Its first sync has no rows, and its stream has
+    /// a [gap](Event::is_gap) in place of each large transaction. So every page of it has whole transactions.
+    SubscribeScope {
+        query: u64,
+        plan: Arc<Plan>,
+        params: Params,
+    },
     Unsubscribe(SubscriptionId),
     /// Asks for a page of the rows at a position that the engine has reached, or at [`LATEST`]. The cursor is not trusted.
     FirstSync {

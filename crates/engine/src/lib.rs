@@ -29,7 +29,7 @@
 //! | `summaries`, `summarised_span` | The first rows of each large team, which its members' windows share. |
 //! | `tallies` | The counts and sums of each large team, which its members' aggregates share. |
 //! | `operator` | What a plan makes of its rows. The schedules below work through it. |
-//! | `flips`, `ticks`, `moves`, `trail`, `moved_rows` | The rows that a change to a view may have moved. |
+//! | `flips`, `ticks`, `moves`, `trail`, `moved_rows`, `gaps` | The rows that a change to a view may have moved. |
 //! | `caches`, `local_moves` | What lets a move do without the store. |
 //! | `live`, `pipelines` | The first schedule for those steps, which follows the log. |
 //! | `page_size`, `cohort`, `catch_up` | The second, which reads the store's history for clients that are behind. |
@@ -53,6 +53,7 @@ mod evaluation;
 mod event;
 mod first_sync;
 mod flips;
+mod gaps;
 mod group_sizes;
 mod ids;
 mod index;
@@ -115,5 +116,6 @@ pub use interface::{
 pub use progress::Progress;
 pub use related::{OPENING_ROWS, Page as RelatedPage};
 pub use subscriptions::{identity, plan_ending};
+pub use tallies::Reached;
 pub use tuning::{Limits, Pace, TICK, Threshold, Tuning};
 pub use usage::{Part, Usage};

@@ -68,5 +68,5 @@ fn keys_without_rows(locator: &Locator<'_>, rows: PlanRows<'_>) -> Option<Vec<Vi
     let is_needed = |key: &_| router.any_reader((path, *key), |id| params(id, span.through).is_some());
     let keys = Vec::from_iter(rows.missing().filter(is_needed).map(|key| (path, key.clone())));
     // They need not read the views that changed. A window that was not held back has been spared rows that a cut needs.
-    (keys.is_empty() || !Operator::of(router.plan).takes_cuts()).then_some(keys)
+    (keys.is_empty() || Operator::of(router.plan).order().is_none()).then_some(keys)
 }

@@ -4,7 +4,7 @@
 //! span's own changes supply the earlier versions. A version is a candidate for a transaction if it was current
 //! then, and the transaction did not write the row: a row that it wrote is already a candidate as a change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +15,7 @@ use sv_model::{Cursor, Group, Key, Page, Position, Row, SortKey, Xid, planted};
 use crate::budget::Budget;
 use crate::bundle::{Bundle, Cut};
 use crate::event::Candidate;
+use crate::gaps::Gaps;
 use crate::ids::{Map, PlanId};
 use crate::meter::Meter;
 use crate::move_quotas::MoveQuotas;
@@ -90,6 +91,8 @@ pub struct MovedRows {
     limit_bytes: usize,
     /// Moves have quotas, and are cut short, only for an operator with an [order](Operator::order).
     quotas: Option<MoveQuotas>,
+    /// A scope's moves are cut whole, once they prove to be large.
+    gaps: Option<Gaps>,
     cuts: Vec<(Vec<Cut>, Readers)>,
 }
 
@@ -137,8 +140,10 @@ impl MovedRows {
             repeats_of_plan: 0,
             limit_bytes,
             quotas,
+            gaps: router.plan.is_scope.then(Gaps::default),
             cuts,
         };
+        moved.count_groups(router);
         let first_move = moved.needs.iter().map(|(need, _)| moved.earliest(need)).min();
         for change in changes.iter().filter(|change| first_move.is_some_and(|first| first < change.position))
         {
@@ -147,8 +152,42 @@ impl MovedRows {
                 moved.consider(router, &group, old, Some(change.position));
             }
         }
+        moved.drop_gaps();
         moved.drop_groups_past_end(router);
         moved
+    }
+
+    fn count_groups(&mut self, router: Router<'_>) {
+        let Some(gaps) = &mut self.gaps else { return };
+        let mut groups = BTreeMap::<_, usize>::new();
+        for (moved_by, cause) in self.needs.iter().filter_map(|(need, cause)| Some((need.moved_by?, *cause)))
+        {
+            *groups.entry((moved_by, cause)).or_default() += 1;
+        }
+        for (((position, xid), cause), count) in groups {
+            for readers in self.readers[cause].clone() {
+                if gaps.count_groups(router, ((position, readers), &self.views[readers]), count) {
+                    self.cuts.push((vec![Cut::whole(position, xid)], readers));
+                }
+            }
+        }
+    }
+
+    /// Forgets the rows of the moves that have become gaps, and stops reading for them.
+    fn drop_gaps(&mut self) {
+        let Some(gaps) = self.gaps.as_ref().filter(|_| !self.cuts.is_empty()) else { return };
+        self.found.retain(|(candidate, readers)| !gaps.has((candidate.position, *readers)));
+        let mut are_traced = Map::default();
+        self.needs.retain(|(need, cause)| {
+            !self.readers[*cause].clone().all(|readers| match need.moved_by {
+                Some((position, _)) => gaps.has((position, readers)),
+                None => *are_traced.entry(readers).or_insert_with(|| {
+                    self.trails[readers].transactions().all(|(position, _)| gaps.has((position, readers)))
+                }),
+            })
+        });
+        self.scan.retain(|group| !Self::needs_of(&self.needs, group).is_empty());
+        self.count_bytes();
     }
 
     /// Has the first read be [short](crate::move_quotas) for the moves that are a small part of a summarised view.
@@ -194,6 +233,7 @@ impl MovedRows {
             repeats_of_plan: 0,
             limit_bytes: self.limit_bytes,
             quotas: self.quotas.as_mut().map(|quotas| quotas.split_off(cause)),
+            gaps: self.gaps.as_ref().map(|_| Gaps::default()),
             cuts: take_from(&mut self.cuts, list),
         };
         for half in [self, &mut other] {
@@ -268,7 +308,7 @@ impl MovedRows {
         let (mut overlap, step) = (Overlap::default(), ROWS_PER_SAMPLE.max(page.items.len() / MOST_SAMPLES));
         let samples = page.items.chunks_exact(step).map(|items| &items[0]).filter(|item| {
             let is_wanted = |row: &Row| router.plan.outer().admits(row) && router.sifts_in(row);
-            self.quotas.is_none() && item.new.as_ref().is_some_and(is_wanted)
+            !Operator::of(router.plan).takes_cuts() && item.new.as_ref().is_some_and(is_wanted)
         });
         for group in samples.map(|item| &asked[item.group as usize]) {
             let moves = |read: &MovedRows| {
@@ -315,6 +355,7 @@ impl MovedRows {
             self.consider_unsent_copies(router, asked, &page, budget);
             self.cut_at_quotas(router, asked, &page);
         }
+        self.drop_gaps();
         if self.end != end || self.end.cursor().is_some() {
             self.drop_groups_past_end(router);
         }
@@ -322,10 +363,11 @@ impl MovedRows {
     }
 
     /// A row is found once for each move that needs it, so the page's size is no bound on the work. The page is therefore
-    /// ended early, as the store might have ended it, once a step's work is done or the quotas are due to be looked at.
+    /// ended early, as the store might have ended it, once a step's work is done, the quotas are due to be looked at, or a
+    /// move has become a gap.
     fn consider_page(&mut self, router: Router<'_>, asked: &[Group], page: &mut Page, budget: &mut Budget) {
         let (tuning, may_be_met) = (&router.plan.tuning, self.quotas.as_ref().map(MoveQuotas::may_be_met_by));
-        let (mut rows, mut repeats) = (0, 0);
+        let (mut rows, mut repeats, cuts) = (0, 0, self.cuts.len());
         for item in &page.items {
             let (group, row) =
                 (&asked[item.group as usize], item.new.as_ref().expect("a page of rows has only rows"));
@@ -334,7 +376,7 @@ impl MovedRows {
             let is_enough = repeats > tuning.turn.get()
                 && (repeats > tuning.values_per_step.get()
                     || may_be_met.as_ref().is_some_and(|by| by(rows, repeats)));
-            if is_enough && rows < page.items.len() {
+            if (is_enough || self.cuts.len() > cuts) && rows < page.items.len() {
                 let primary_key = router.plan.plan.table.primary_key_of(row);
                 page.more = Some(Cursor { position: item.position, group: group.clone(), primary_key });
                 page.last_seen = None;
@@ -482,6 +524,14 @@ impl MovedRows {
         });
         moves.sort_unstable();
         moves.dedup();
+        if let Some(gaps) = &mut self.gaps {
+            moves.retain(|&mut (position, xid, _, readers)| {
+                if gaps.count(router, ((position, readers), &self.views[readers]), 1) {
+                    self.cuts.push((vec![Cut::whole(position, xid)], readers));
+                }
+                !gaps.has((position, readers))
+            });
+        }
         // The candidates for all the row's groups share one copy.
         let copy = std::cell::LazyCell::new(|| row.detached());
         let mut own_groups = router.access_groups([row].into_iter());
@@ -548,7 +598,7 @@ fn trail_of(router: Router<'_>, same: &[ViewKey], span: Span) -> Trail {
     let is_keyed = |(path, _): &ViewKey| {
         router.plan.timed_by(*path).is_none() && router.plan.plan.selects[router.plan.select_of(*path)].keyed
     };
-    let only_traces = Operator::of(router.plan).order().is_none();
+    let only_traces = !Operator::of(router.plan).takes_cuts();
     match same {
         [view] if router.within.is_some() && only_traces && is_keyed(view) => {
             Trail::in_place(router, view, span)

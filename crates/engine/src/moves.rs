@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sv_model::{Group, Key, Position, SortKey, Xid, planted};
+use sv_model::{Group, Key, Position, Xid, planted};
 use sv_query::{EvalError, Params, Plan, SelectId};
 
 pub use self::by_time::ticks_leave_alone;
@@ -32,6 +32,7 @@ use crate::budget::{Budget, cheaper_of};
 use crate::bundle::{Bundle, Cut};
 use crate::empty_groups::EmptyGroups;
 use crate::flips::{Flips, Moved, or_perhaps};
+use crate::gaps;
 use crate::group_sizes::GroupSizes;
 use crate::ids::{Map, PathId, Set, SubscriptionId};
 use crate::operator::Operator;
@@ -120,7 +121,7 @@ impl Unlisted {
     pub fn into_cuts(self, through: Position) -> Posts {
         let cuts = |(id, all): (SubscriptionId, Vec<(Position, Xid)>)| {
             let all = all.into_iter().filter(|(position, _)| *position <= through);
-            let cuts = all.map(|(position, xid)| Cut { position, xid, key: SortKey::all().start });
+            let cuts = all.map(|(position, xid)| Cut::whole(position, xid));
             (id, Arc::new(Bundle::Cuts(cuts.collect())))
         };
         self.0.into_iter().map(cuts).collect()
@@ -250,6 +251,7 @@ impl<'a> Locator<'a> {
             {
                 true
             }
+            None if plan.is_scope && values > gaps::most_events(plan) => true,
             None => plan.tuning.values_per_step.count(values > self.longest_list()),
         };
         self.listed.update(|listed| if are_too_many { listed } else { listed + values });

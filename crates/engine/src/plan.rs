@@ -15,6 +15,8 @@ use crate::tuning::Tuning;
 /// All subscriptions whose queries differ only in their constants share one of these.
 pub struct SharedPlan {
     pub plan: Arc<Plan>,
+    /// Whether its subscriptions are [scopes](crate::Input::SubscribeScope).
+    pub is_scope: bool,
     pub tuning: Arc<Tuning>,
     /// By [`PathId`]: the access paths of every select, and then the paths of routes that are not among those.
     paths: Vec<PathEntry>,
@@ -80,6 +82,7 @@ impl SharedPlan {
         SharedPlan {
             used_slots: (used.len() < plan.table.columns.len()).then(|| used.into_iter().collect()),
             plan,
+            is_scope: false,
             tuning,
             paths,
             ranges,

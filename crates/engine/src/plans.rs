@@ -98,12 +98,14 @@ impl Plans {
     }
 
     /// Finds the plan, or adds it. It is kept until its last subscription is removed.
-    pub fn share(&mut self, views: &mut Views, plan: Arc<Plan>) -> PlanId {
+    pub fn share(&mut self, views: &mut Views, plan: Arc<Plan>, is_scope: bool) -> PlanId {
         let candidates = self.by_digest.entry(plan.digest).or_default();
-        if let Some(id) = candidates.iter().find(|id| self.entries[**id].plan.plan.is_same_as(&plan)) {
+        let is_same = |other: &SharedPlan| other.is_scope == is_scope && other.plan.is_same_as(&plan);
+        if let Some(id) = candidates.iter().find(|id| is_same(&self.entries[**id].plan)) {
             return *id;
         }
-        let plan = views.attach(plan);
+        let mut plan = views.attach(plan);
+        plan.is_scope = is_scope;
         self.entries.insert_with_key(|id| {
             candidates.push(id);
             for path in plan.routes()[0].iter().map(|path| plan.path(*path)) {

@@ -365,7 +365,7 @@ impl<'a> Probe<'a> {
         })
     }
 
-    fn reaches(&self, keys: Keys, key: &Key) -> Result<bool, EvalError> {
+    pub fn reaches(&self, keys: Keys, key: &Key) -> Result<bool, EvalError> {
         self.step();
         match keys {
             Keys::Constant(constant) => Ok(self.reader.params.keys(constant).binary_search(key).is_ok()),

@@ -129,8 +129,8 @@ impl Writer {
     }
 
     /// Finds the plan, or adds it. It is kept until its last subscription is removed.
-    pub fn share_plan(&mut self, plan: Arc<Plan>) -> PlanId {
-        self.shared.plans.share(&mut self.shared.views, plan)
+    pub fn share_plan(&mut self, plan: Arc<Plan>, is_scope: bool) -> PlanId {
+        self.shared.plans.share(&mut self.shared.views, plan, is_scope)
     }
 
     /// Adds a subscription to routing's indexes, and returns whether it is its plan's first.

@@ -127,7 +127,7 @@ impl Lens {
         out: &mut Vec<Event>,
     ) -> Result<Advanced, GivesUp> {
         let mut done = Advanced { events: 0, work: 0 };
-        for transaction in events.chunk_by(is_same_transaction) {
+        for transaction in events.chunk_by(is_same_transaction).take_while(|it| !it[0].is_gap()) {
             let mut passed = Vec::new();
             for event in transaction {
                 passed.extend(self.pass(event, &mut done.work)?);
@@ -147,6 +147,26 @@ impl Lens {
     /// Takes whole transactions until it has done about `most` work, and at least one. If it is cancelled or fails, `memory`
     /// is of no use. It gives only the query's own events, which must then be [related](Lens::relate).
     pub async fn advance<S: Source>(
+        &self,
+        source: &S,
+        memory: &mut Memory,
+        (events, most): (&[Event], usize),
+        out: &mut Vec<Event>,
+    ) -> Result<Advanced, S::Error> {
+        let Some(gap) = events.first().filter(|it| it.is_gap()) else {
+            let known = events.iter().position(Event::is_gap).unwrap_or(events.len());
+            return self.take_all(source, memory, (&events[..known], most), out).await;
+        };
+        if let Some(aggregate) = &self.plan.aggregate {
+            out.extend(Box::pin(self.cross_by_sums(source, aggregate, &gap.candidate)).await?);
+        } else {
+            let events = Box::pin(self.cross(source, &gap.candidate)).await?;
+            Box::pin(self.take_all(source, memory, (&events, most), out)).await?;
+        }
+        Ok(Advanced { events: 1, work: most })
+    }
+
+    async fn take_all<S: Source>(
         &self,
         source: &S,
         memory: &mut Memory,

@@ -1,6 +1,4 @@
-//! What one transaction did to a lens's result, found by reading the result just before it and at it.
-//!
-//! That costs the same however large the transaction is. So a grant of half a million rows costs a window two reads.
+//! Collects what one transaction did to a window's rows, and makes its events.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,9 +6,7 @@ use std::sync::Arc;
 use sv_engine::{Candidate, Event, Operation};
 use sv_model::{Cursor, Group, Key, Position, Row, Xid};
 
-use crate::changes::Memory;
 use crate::fit::Lens;
-use crate::source::Source;
 
 /// By primary key.
 #[derive(Default)]
@@ -75,28 +71,5 @@ impl Lens {
             (Some(_), None) => Some(Operation::Delete),
             (None, None) => None,
         }
-    }
-
-    /// The events of a transaction, without those of its scope. It gives up unless both results are less than a page.
-    pub async fn cross<S: Source>(
-        &self,
-        source: &S,
-        (position, xid): (Position, Xid),
-        memory: &mut Memory,
-    ) -> Result<Vec<Event>, S::Error> {
-        let (mut difference, mut events) = (Difference::default(), Vec::new());
-        for (side, at) in [(BEFORE, position.before()), (AFTER, position)] {
-            if self.plan.window.is_some() {
-                let rows = self.window_at(source, at).await?;
-                memory.keep(self.window_of(&rows)?, self);
-                rows.into_iter().for_each(|row| difference.set(side, self.window_cursor(at, &row), row));
-            } else {
-                let rows = self.all_rows(source, &self.reach(source, at).await?).await?;
-                rows.into_iter().for_each(|(place, row)| difference.set(side, place, row));
-            }
-        }
-        source.fuel().spend(8 * difference.0.len()).await;
-        difference.write(self, (position, xid), &mut events);
-        Ok(events)
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use sv_engine::filter_units;
+use sv_engine::{Reached, filter_units};
 use sv_model::{ArrangementId, Group, Key, Row};
 use sv_query::{AccessPath, Index, Keys, Params, Plan};
 
@@ -66,6 +66,24 @@ impl Lens {
 
     pub fn params(&self) -> &Params {
         &self.params
+    }
+
+    pub fn scope(&self) -> &Arc<Plan> {
+        &self.scope
+    }
+
+    /// Whether a query's constants name all the groups that it needs, so that its scope may have any number.
+    pub fn lists_groups(plan: &Plan) -> bool {
+        matches!(&plan.outer().paths[..], [path] if !path.is_scan() && listed_keys(path).is_some())
+    }
+
+    /// Whether a row of one of the scope's groups is in the result, if the scope [asks only for keys](Plan::asks_only_for_keys).
+    /// The client's filter is tested only if the rest of the shape's is true.
+    pub(crate) fn matches(&self, row: &Row, work: &mut usize) -> Result<bool, GivesUp> {
+        let reached = Reached::default();
+        let matches = self.plan.outer().matches(row, &self.params, &reached);
+        *work += 2 * ROW_WORK + reached.0.get();
+        Ok(matches?)
     }
 
     /// Whether the client's filter is true of a row that the scope has admitted. It adds its cost to `work`.

@@ -17,6 +17,7 @@
 //! The crate has no I/O. It reads through a [`Source`], always at a position.
 
 mod changes;
+mod crossing;
 mod difference;
 mod fit;
 mod guard;
@@ -24,10 +25,13 @@ mod opening;
 mod related;
 mod scan;
 mod source;
+mod tally;
 mod window;
 
 pub use changes::{Advanced, Memory};
 pub use fit::Lens;
 pub use guard::{Guard, Version};
 pub use opening::Opened;
+pub use scan::Reach;
 pub use source::{Commons, GivesUp, Source, Watch};
+pub use tally::Tally;

@@ -1,16 +1,16 @@
 //! A page of a lens's result at a position.
 
-use sv_engine::filter_units;
 use sv_model::{Cursor, Edge, Group, Position, Row};
-use sv_query::{Aggregate, Fold};
+use sv_query::Fold;
 
 use crate::changes::Memory;
 use crate::fit::{Lens, window_group};
-use crate::scan::{Reach, WORK_PER_STEP};
+use crate::scan::Reach;
 use crate::source::{GivesUp, Source};
 
-/// A result that cannot be sent in pages gives up if it needs more than this many of the store's.
-const MOST_READS: usize = 8;
+/// A result that cannot be sent in pages gives up if it needs more than this many of the store's, which is as much as
+/// the row cache has of one group.
+pub(crate) const MOST_READS: usize = 256;
 
 pub struct Opened {
     pub rows: Vec<Row>,
@@ -49,21 +49,29 @@ impl Lens {
             return Ok(Opened { rows, more: None });
         }
         let reach = self.reach(source, at).await?;
-        if !reach.is_in_order {
-            let mut rows = self.all_rows(source, &reach).await?;
-            rows.retain(|(place, _)| after.as_ref().is_none_or(|after| is_later(place, after)));
-            let rows = rows.into_iter().map(|(_, row)| row);
-            let Some(aggregate) = &self.plan.aggregate else {
-                return Ok(Opened { rows: rows.collect(), more: None });
-            };
-            let mut fold = Fold::new(aggregate.spare);
-            add_all(source, (&mut fold, aggregate), rows).await?;
-            return Ok(folded(fold, aggregate));
-        }
-        match &self.plan.aggregate {
-            Some(aggregate) => self.fold(source, &reach, aggregate, after).await,
-            None => self.page(source, &reach, at, after).await,
-        }
+        let mut fold = match (&self.plan.aggregate, after) {
+            (None, after) if reach.is_in_order => return self.page(source, &reach, at, after).await,
+            (Some(_), None) => self.fold(source, &reach, MOST_READS).await?,
+            (Some(_), after) if reach.is_in_order => {
+                self.tally_after(source, &reach, after, [usize::MAX, MOST_READS])
+                    .await?
+                    .ok_or(GivesUp::TooManyRows)?
+                    .fold
+            }
+            (aggregate, after) => {
+                let mut rows = self.all_rows(source, &reach, MOST_READS).await?;
+                rows.retain(|(place, _)| after.as_ref().is_none_or(|after| is_later(place, after)));
+                let rows = rows.into_iter().map(|(_, row)| row);
+                let Some(aggregate) = aggregate else {
+                    return Ok(Opened { rows: rows.collect(), more: None });
+                };
+                let mut fold = Fold::new(aggregate.spare);
+                self.add_all(source, &mut fold, rows.map(|row| (row, 1))).await?;
+                fold
+            }
+        };
+        fold.settle(self.aggregate().spare);
+        Ok(Opened { rows: fold.differences().map(|it| it.to_row()).collect(), more: None })
     }
 
     /// Only the rows that pass decide where a page ends, so that its end tells nothing of hidden ones.
@@ -93,34 +101,25 @@ impl Lens {
         }
     }
 
-    async fn fold<S: Source>(
+    /// All the rows of a window, in its order.
+    pub(crate) async fn window_at<S: Source>(&self, source: &S, at: Position) -> Result<Vec<Row>, S::Error> {
+        self.first_in(source, &self.reach(source, at).await?, self.limit()).await
+    }
+
+    /// A window's first so many rows in some groups.
+    pub(crate) async fn first_in<S: Source>(
         &self,
         source: &S,
         reach: &Reach,
-        aggregate: &Aggregate,
-        mut after: Option<Cursor>,
-    ) -> Result<Opened, S::Error> {
-        let mut fold = Fold::new(aggregate.spare);
-        for _ in 0..MOST_READS {
-            let (found, more) = self.rows_after(source, reach, after).await?;
-            add_all(source, (&mut fold, aggregate), found.into_iter().map(|(_, row)| row)).await?;
-            after = more;
-            if after.is_none() {
-                return Ok(folded(fold, aggregate));
-            }
-        }
-        Err(GivesUp::TooManyRows.into())
-    }
-
-    /// All the rows of a window, in its order.
-    pub(crate) async fn window_at<S: Source>(&self, source: &S, at: Position) -> Result<Vec<Row>, S::Error> {
-        let order = self.plan.window.as_ref().expect("it is a window");
-        let (reach, bounds) = (self.reach(source, at).await?, self.plan.outer().bounds(order, &self.params));
+        count: usize,
+    ) -> Result<Vec<Row>, S::Error> {
+        let order = self.order();
+        let bounds = self.plan.outer().bounds(order, &self.params);
         // The true place of a row with a reserved key is unknown, so finding one fails.
         if let Some(reserved) = Edge::reserved_before(order, &bounds) {
-            self.first_rows(source, &reach, reserved, 1).await?;
+            self.first_rows(source, reach, reserved, 1).await?;
         }
-        self.first_rows(source, &reach, bounds, self.limit()).await
+        self.first_rows(source, reach, bounds, count).await
     }
 
     /// All the rows that pass the filter, in the order in which the query sends them, unless they are more than a page.
@@ -128,9 +127,10 @@ impl Lens {
         &self,
         source: &S,
         reach: &Reach,
+        most_reads: usize,
     ) -> Result<Vec<(Cursor, Row)>, S::Error> {
         let (mut rows, mut bytes, mut after) = (Vec::new(), 0, None);
-        for _ in 0..MOST_READS {
+        for _ in 0..most_reads {
             let (found, more) = self.rows_after(source, reach, after).await?;
             for (group, row) in found {
                 let home = self.home_of(&row).unwrap_or_else(|| reach.groups[group].clone());
@@ -163,27 +163,4 @@ impl Lens {
 
 fn is_later(place: &Cursor, after: &Cursor) -> bool {
     (&place.group, &place.primary_key) > (&after.group, &after.primary_key)
-}
-
-async fn add_all<S: Source>(
-    source: &S,
-    (fold, aggregate): (&mut Fold, &Aggregate),
-    rows: impl Iterator<Item = Row> + Send,
-) -> Result<(), S::Error> {
-    let mut work = 0;
-    for row in rows {
-        work += 4 + filter_units(fold.add_row(aggregate, &row, 1).map_err(GivesUp::from)?);
-        if fold.bytes() >= source.page_bytes() {
-            return Err(GivesUp::TooManyRows.into());
-        } else if work >= WORK_PER_STEP {
-            source.fuel().spend(std::mem::take(&mut work)).await;
-        }
-    }
-    source.fuel().spend(work).await;
-    Ok(())
-}
-
-fn folded(mut fold: Fold, aggregate: &Aggregate) -> Opened {
-    fold.settle(aggregate.spare);
-    Opened { rows: fold.differences().map(|it| it.to_row()).collect(), more: None }
 }

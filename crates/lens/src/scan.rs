@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use sv_model::{Cursor, Edge, Group, OrderedRange, Position, Row, Want};
-use sv_query::{Filter, Keys};
+use sv_model::{Cursor, Edge, Group, OrderedRange, Position, Row, Want, planted};
+use sv_query::{Filter, Keys, Plan};
 
 use crate::fit::{Home, Lens, only_index};
 use crate::source::{GivesUp, Source};
@@ -15,44 +15,65 @@ pub(crate) const WORK_PER_STEP: usize = 512;
 const SEARCHED_ROWS: u64 = 16_384;
 
 /// The groups that a lens reads, and what remains to be tested of their rows.
-pub(crate) struct Reach {
+pub struct Reach {
+    /// Ascending and distinct.
     pub groups: Vec<Group>,
-    at: Position,
-    /// Whether the scope's views must be asked about each row. If not, it admits all that pass the fixed part of its filter.
+    pub(crate) at: Position,
+    /// Whether the scope's views must be asked about each row.
     needs_views: bool,
+    /// Whether each row is in one group, and is in the result or not whoever reaches that group, and whenever.
+    pub(crate) has_whole_groups: bool,
     filter: Option<Arc<Filter>>,
     /// Whether the rows of the groups come in the order in which the query sends them.
-    pub is_in_order: bool,
+    pub(crate) is_in_order: bool,
+}
+
+impl Reach {
+    /// The same for some of its groups.
+    pub fn of(&self, groups: Vec<Group>) -> Reach {
+        Reach { groups, filter: self.filter.clone(), ..*self }
+    }
 }
 
 impl Lens {
     pub(crate) async fn reach<S: Source>(&self, source: &S, at: Position) -> Result<Reach, S::Error> {
-        let (mut groups, listed) = (source.groups(at).await?, self.listed_groups());
         let (own, theirs) = (only_index(&self.plan), only_index(&self.scope));
         let has_same_index = own.is_some() && own == theirs;
         let filter = self.plan.narrowing_filter_in(&self.scope, &self.params);
-        let is_searched = theirs.is_some()
-            && filter.as_ref().is_some_and(|filter| filter.lists().next().is_some())
-            && self
-                .scope
-                .expected_group_rows()
-                .is_some_and(|rows| rows * groups.len() as u64 <= SEARCHED_ROWS);
-        match listed.filter(|_| self.home != Home::AsInScope) {
-            Some(listed) if has_same_index => groups.retain(|group| listed.binary_search(group).is_ok()),
+        let groups = match self.listed_groups().filter(|_| self.home != Home::AsInScope) {
+            Some(listed) if has_same_index => source.groups_among(at, listed).await?,
             // A list that only restricts a subquery's values may name groups which the client has no right to have read.
-            Some(groups) if !is_searched && matches!(self.plan.outer().paths[0].keys, Keys::Constant(_)) => {
-                let filter = self.plan.outer().narrowing_filter(&self.params).map(Arc::new);
-                return Ok(Reach { groups, at, needs_views: true, filter, is_in_order: true });
+            Some(groups) if matches!(self.plan.outer().paths[0].keys, Keys::Constant(_)) => {
+                let is_sieved =
+                    theirs.is_some() && filter.as_ref().is_some_and(|it| it.lists().next().is_some());
+                let searched = match self.scope.expected_group_rows().filter(|_| is_sieved) {
+                    Some(rows) => source.groups(at, (SEARCHED_ROWS / rows.max(1)) as usize).await?,
+                    None => None,
+                };
+                let Some(searched) = searched else {
+                    let filter = self.plan.outer().narrowing_filter(&self.params).map(Arc::new);
+                    return Ok(Reach {
+                        groups,
+                        at,
+                        needs_views: true,
+                        has_whole_groups: false,
+                        filter,
+                        is_in_order: true,
+                    });
+                };
+                searched
             }
-            _ => {}
-        }
-        let needs_views = self.home == Home::AsInScope || self.scope.selects.iter().any(|it| !it.keyed);
-        let is_in_order = has_same_index || self.home != Home::OwnKey;
-        Ok(Reach { groups, at, needs_views, filter: filter.map(Arc::new), is_in_order })
+            _ => source.groups(at, usize::MAX).await?.ok_or(GivesUp::TooManyGroups)?,
+        };
+        let is_local = self.scope.outer().keyed || self.scope.asks_only_for_keys(Plan::OUTER);
+        let needs_views = self.home == Home::AsInScope || !is_local;
+        let (has_whole_groups, is_in_order) =
+            (!needs_views && theirs.is_some(), has_same_index || self.home != Home::OwnKey);
+        Ok(Reach { groups, at, needs_views, has_whole_groups, filter: filter.map(Arc::new), is_in_order })
     }
 
     /// The rows that the scope admits and the client's filter passes, each with the index of its group. It stops at `most`.
-    async fn sift<S: Source>(
+    pub(crate) async fn sift<S: Source>(
         &self,
         source: &S,
         reach: &Reach,
@@ -69,9 +90,15 @@ impl Lens {
         for (index, row) in rows {
             if kept.len() == most {
                 break;
-            } else if self.scope.outer().admits(&row) && self.passes(&row, &mut work)? {
-                kept.push((index, row));
             }
+            let is_wanted = match reach.needs_views {
+                true => self.passes(&row, &mut work)?,
+                false if self.scope.outer().keyed || planted!("lens-skips-scopes-filter") => {
+                    self.scope.outer().admits(&row) && self.passes(&row, &mut work)?
+                }
+                false => self.matches(&row, &mut work)?,
+            };
+            kept.extend(is_wanted.then_some((index, row)));
             work += 1;
             if work >= WORK_PER_STEP {
                 source.fuel().spend(std::mem::take(&mut work)).await;
@@ -88,6 +115,17 @@ impl Lens {
         reach: &Reach,
         after: Option<Cursor>,
     ) -> Result<(Vec<(usize, Row)>, Option<Cursor>), S::Error> {
+        let (rows, more) = self.read_after(source, reach, after).await?;
+        Ok((self.sift(source, reach, rows, usize::MAX).await?, more))
+    }
+
+    /// The same before they are [sifted](Lens::sift).
+    pub(crate) async fn read_after<S: Source>(
+        &self,
+        source: &S,
+        reach: &Reach,
+        after: Option<Cursor>,
+    ) -> Result<(Vec<(usize, Row)>, Option<Cursor>), S::Error> {
         let first = reach.groups.partition_point(|group| after.as_ref().is_some_and(|it| *group < it.group));
         if first == reach.groups.len() {
             return Ok((Vec::new(), None));
@@ -96,7 +134,7 @@ impl Lens {
             (Want::Rows { at: reach.at }, after.map(|it| Cursor { position: reach.at, ..it }));
         let page = source.read(&reach.groups[first..], want, after, reach.filter.clone()).await?;
         let rows = page.items.into_iter().filter_map(|item| Some((first + item.group as usize, item.new?)));
-        Ok((self.sift(source, reach, rows.collect(), usize::MAX).await?, page.more))
+        Ok((rows.collect(), page.more))
     }
 
     /// A window's first so many rows between two edges. There are fewer only if there are no more.

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use sv_engine::Candidate;
 use sv_limits::{Account, Fuel};
 use sv_model::{Cursor, EvalError, Group, Page, Position, Row, Want};
-use sv_query::{Filter, Plan};
+use sv_query::{Filter, Fold, Plan};
+
+use crate::fit::Lens;
+use crate::scan::Reach;
 
 /// The query must go on as a subscription of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +21,9 @@ pub enum GivesUp {
     Time,
     /// Its filter, its order or its aggregate fails on a row. The engine knows whether that row matters.
     RowFails,
-    /// It would have to read or hold too many rows. The engine shares such work among the members of a team.
+    /// It would have to read too many groups. The engine shares such work among the members of a team.
+    TooManyGroups,
+    /// It would have to read or hold too many rows.
     TooManyRows,
     /// A window disagrees with its scope's events. That is a bug.
     Inconsistent,
@@ -42,8 +47,19 @@ pub trait Commons: Send + Sync {
 pub trait Source: Sync {
     type Error: From<GivesUp> + Send;
 
-    /// [`sv_engine::Engine::groups_at`].
-    fn groups(&self, at: Position) -> impl Future<Output = Result<Vec<Group>, Self::Error>> + Send;
+    /// [`sv_engine::Engine::groups_at`]. It is `None` if there are more than so many, or than any lens may read.
+    fn groups(
+        &self,
+        at: Position,
+        most: usize,
+    ) -> impl Future<Output = Result<Option<Vec<Group>>, Self::Error>> + Send;
+
+    /// [`sv_engine::Engine::groups_among`].
+    fn groups_among(
+        &self,
+        at: Position,
+        groups: Vec<Group>,
+    ) -> impl Future<Output = Result<Vec<Group>, Self::Error>> + Send;
 
     /// [`sv_engine::Engine::admits`], for all of the rows.
     fn admits(
@@ -71,6 +87,9 @@ pub trait Source: Sync {
 
     /// One that has no groups yet.
     fn watch(&self) -> Box<dyn Watch>;
+
+    /// The sum of the [tallies](Lens::tally) of any parts that the groups are divided into.
+    fn fold(&self, lens: &Lens, reach: &Reach) -> impl Future<Output = Result<Fold, Self::Error>> + Send;
 
     fn page_bytes(&self) -> usize;
 

@@ -53,6 +53,8 @@ pub struct Shape {
     pub name: Option<Arc<sv_model::ShapeName>>,
     /// The related rows that it includes.
     pub relations: Vec<Related>,
+    /// Whether it is the [scope](Shape::scope) of narrowed queries, whose stream no client is sent. It has the same plan either way.
+    pub is_scope: bool,
 }
 
 fn filter_bytes(filter: Option<&str>, params: &BTreeMap<u32, String>) -> usize {
@@ -91,6 +93,7 @@ impl Shape {
                 lookup_columns,
                 relations,
                 name: _,
+                is_scope: _,
             } = shape;
             let narrowing =
                 narrowing.as_deref().map(|Narrowing { filter, params, queryable_columns, joins }| {

@@ -6,7 +6,7 @@ use sv_expr::{Filter, NoSubqueries, Op};
 use sv_model::{Row, Slot};
 
 use crate::narrowing::{among, conjuncts};
-use crate::{Charge, EvalError, Params, Plan, Select, Shape, estimates};
+use crate::{Charge, EvalError, Keys, Params, Plan, Select, SelectId, Shape, estimates};
 
 impl Shape {
     /// The named shape that this one narrows, with every column that a client's filter may read. It is `None` unless a
@@ -32,6 +32,7 @@ impl Shape {
             grouping: None,
             narrowing: None,
             relations: Vec::new(),
+            is_scope: true,
         })
     }
 
@@ -82,6 +83,16 @@ impl Plan {
     /// [`Select::narrowing_filter`] for a read of the scope's groups, in place of its own.
     pub fn narrowing_filter_in(&self, scope: &Plan, params: &Params) -> Option<Filter> {
         scope.admits_whole_groups().then(|| self.outer().simplest_narrowing(params))?
+    }
+
+    /// Whether each of a select's rows is in one group, and its only subquery is the one that names the groups. That subquery
+    /// is true of every row which is reached, so the rest of the filter needs nothing but the row.
+    pub fn asks_only_for_keys(&self, select: SelectId) -> bool {
+        let [path] = &self.selects[select].paths[..] else { return false };
+        let is_child =
+            |id: &SelectId| self.selects[*id].term.as_ref().is_some_and(|term| term.parent == select);
+        let mut children = (0..self.selects.len()).filter(is_child);
+        !path.index.by.is_multivalued() && children.all(|child| path.keys == Keys::Values(child))
     }
 
     /// Whether every row that its access paths reach is in its result.

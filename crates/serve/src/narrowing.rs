@@ -66,15 +66,14 @@ impl Serve {
         scope: &Shape,
     ) -> Result<Option<Client>, Stop> {
         let (front, scope_name) = (self.front(), name_of(scope));
-        if host.audiences.is_large(scope_name) {
-            return Err(Stop::GivesUp("many_groups"));
-        }
         let planned = front.hearing.unless_let_go(host.planner.plan(shape, &[])).await;
         let Planned { plan, params, query, catalog, revised_at } = planned.map_err(Stop::Refused)?;
         if !shape.narrows_by_row(&plan) {
             return Err(Stop::GivesUp(if shape.joined().next().is_some() { "subquery" } else { "time" }));
         } else if plan.outer().paths.iter().any(AccessPath::is_scan) {
             return Err(Stop::GivesUp("scan"));
+        } else if !Lens::lists_groups(&plan) && host.audiences.is_large(scope_name) {
+            return Err(Stop::GivesUp("many_groups"));
         } else if shape.has_own_key(&plan) && !(1..=CROWD).contains(&self.clients_of(host, scope_name).await?)
         {
             return Err(Stop::GivesUp("own_key"));

@@ -97,7 +97,7 @@ impl Planner {
     ) -> Result<Arc<Shared>, Refusal> {
         for _ in 0..ATTEMPTS {
             let Planned { plan, params, query, catalog, revised_at } = self.plan(shape, unreadable).await?;
-            if let Some(shared) = self.enter((name, query), (plan, params), catalog).await? {
+            if let Some(shared) = self.enter((name, query, shape.is_scope), (plan, params), catalog).await? {
                 shared.chosen_at.store(revised_at.0, Relaxed);
                 return Ok(shared);
             }
@@ -191,8 +191,9 @@ impl Planner {
                 Ok(None) | Err(Refusal::Invalid(_) | Refusal::UnprovenOrder(_)) => return Ok(None),
                 Err(refusal) => return Err(refusal),
             };
-            if let Some(shared) =
-                self.enter((name, parsed.query.hash()), (Arc::new(plan), params), catalog).await?
+            if let Some(shared) = self
+                .enter((name, parsed.query.hash(), shape.is_scope), (Arc::new(plan), params), catalog)
+                .await?
             {
                 return Ok(Some(shared));
             }
@@ -203,13 +204,13 @@ impl Planner {
     /// Gives the plan to the engine, unless that has gone on to another catalog.
     async fn enter(
         &self,
-        (name, query): (Digest, u64),
+        (name, query, is_scope): (Digest, u64, bool),
         (plan, params): (Arc<Plan>, Params),
         catalog: Arc<Catalog>,
     ) -> Result<Option<Arc<Shared>>, Refusal> {
         let subscribe = move |state: &mut State| {
             let is_current = Arc::ptr_eq(state.engine.catalog(), &catalog);
-            is_current.then(|| state.subscribe(name, query, plan, params)).transpose()
+            is_current.then(|| state.subscribe((name, is_scope), query, plan, params)).transpose()
         };
         self.node.with_state(subscribe).await
     }

@@ -238,7 +238,7 @@ impl State {
 
     pub fn subscribe(
         &mut self,
-        name: Digest,
+        (name, is_scope): (Digest, bool),
         query: u64,
         plan: Arc<Plan>,
         params: Params,
@@ -266,7 +266,11 @@ impl State {
             return Err(OVER_CAPACITY);
         }
         let scanned_tables = self.scans.add(&plan, &params);
-        let mut effects = self.engine.step(self.started.elapsed(), Input::Subscribe { query, plan, params });
+        let input = match is_scope {
+            true => Input::SubscribeScope { query, plan, params },
+            false => Input::Subscribe { query, plan, params },
+        };
+        let mut effects = self.engine.step(self.started.elapsed(), input);
         let Some(Effect::Subscribed { subscription, identity, plan, is_new_plan }) = effects.pop() else {
             self.scans.remove(&scanned_tables);
             return Err(Refusal::unavailable("this node has too many subscriptions"));

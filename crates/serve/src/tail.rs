@@ -10,6 +10,7 @@ use sv_model::Position;
 use crate::lane::Lane;
 
 /// A client is given at most this many of the tail's events at a time, which bounds what a stalled one keeps alive.
+/// No transaction of a scope has more.
 const CHUNK_EVENTS: usize = 4096;
 
 /// The next part of a client's stream.

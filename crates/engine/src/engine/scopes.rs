@@ -1,9 +1,9 @@
 //! What a subscription's rows are at a position, for a caller that reads them itself.
 //!
-//! A *scope* is a subscription of plain rows from which the caller derives narrower queries. It asks which groups hold the
+//! A [scope](crate::Input::SubscribeScope) is a subscription of plain rows from which the caller derives narrower queries. It asks which groups hold the
 //! rows, reads those, and then asks which of the rows belong. Both answers come from the views alone, at once.
 
-use sv_model::{Group, Position, Row};
+use sv_model::{Group, Position, Row, planted};
 use sv_query::{EvalError, Keys};
 
 use super::Engine;
@@ -19,7 +19,6 @@ use crate::reach::{Reach, roots};
 pub enum Unanswered {
     /// Its views do not reach back to the position. A first sync there loads them, and holds them for a lease.
     NotHydrated,
-    TooManyGroups,
     FilterFailed(EvalError),
     Ended,
 }
@@ -31,24 +30,59 @@ impl From<EvalError> for Unanswered {
 }
 
 impl Engine {
-    /// The groups that may hold the subscription's rows at a position that the engine has reached, ascending and distinct.
-    pub fn groups_at(&self, id: SubscriptionId, at: Position, most: usize) -> Result<Vec<Group>, Unanswered> {
+    /// The groups that the subscription reaches at a position that the engine has reached, ascending and distinct. It leaves
+    /// out some that are empty. It is `None` if listing them would visit more than so many views and values.
+    pub fn groups_at(
+        &self,
+        id: SubscriptionId,
+        at: Position,
+        most: usize,
+    ) -> Result<Option<Vec<Group>>, Unanswered> {
         let (reader, memo) = (self.hydrated_reader(id, at)?, &mut Memo::default());
         let constants = reader.plan.outer().paths.iter().map(|path| match path.keys {
             Keys::Constant(list) => reader.params.keys(list).len(),
             Keys::Values(_) => 0,
         });
-        let Some(most) = most.checked_sub(constants.sum()) else { return Err(Unanswered::TooManyGroups) };
+        let Some(most) = most.checked_sub(constants.sum()) else { return Ok(None) };
         if reader.at(at, memo).has_more_values_than(most)? {
-            return Err(Unanswered::TooManyGroups);
+            return Ok(None);
         }
         let mut listing = Listing::of(reader, at, memo)?;
         let may_have_rows = |group: &Group| !self.shared().empty.is_empty_from(group, at);
         loop {
-            if let Some(groups) = listing.run_for(reader, memo, may_have_rows, &mut Budget::unlimited())? {
-                return Ok(groups);
+            match listing.run_for(reader, memo, may_have_rows, &mut Budget::unlimited())? {
+                // A listing stops testing a subquery's rows once they have been costly.
+                Some(groups) if reader.plan.plan.selects[1..].iter().all(|it| it.keyed) => {
+                    return Ok(Some(groups));
+                }
+                Some(groups) => return self.groups_among(id, at, &groups).map(Some),
+                None => {}
             }
         }
+    }
+
+    /// Those of some groups that it reaches, however many others it has.
+    pub fn groups_among(
+        &self,
+        id: SubscriptionId,
+        at: Position,
+        groups: &[Group],
+    ) -> Result<Vec<Group>, Unanswered> {
+        let (reader, memo, mut reached) = (self.hydrated_reader(id, at)?, &mut Memo::default(), Vec::new());
+        let probe = reader.at(at, memo);
+        for group in groups.iter().filter(|group| !self.shared().empty.is_empty_from(group, at)) {
+            for path in
+                reader.plan.outer().paths.iter().filter(|it| it.index.arrangement == group.arrangement)
+            {
+                let is_listed =
+                    path.only.map_or(Ok(true), |only| probe.reaches(Keys::Constant(only), &group.key));
+                if is_listed? && probe.reaches(path.keys, &group.key)? || planted!("unreached-group-listed") {
+                    reached.push(group.clone());
+                    break;
+                }
+            }
+        }
+        Ok(reached)
     }
 
     /// Whether each row is in the subscription's result at the position. One that comes with a group must also be sent under

@@ -38,6 +38,8 @@ use crate::worker::Worker;
 pub enum Operator<'p> {
     /// Sends them all.
     Rows,
+    /// Sends their changes, but for [gaps](crate::gaps).
+    Scope,
     /// Sends the [first of them](crate::window) in an order.
     Window(&'p SharedPlan),
 }
@@ -67,7 +69,11 @@ pub struct Stretch {
 
 impl<'p> Operator<'p> {
     pub fn of(plan: &'p SharedPlan) -> Operator<'p> {
-        if plan.plan.window.is_some() { Operator::Window(plan) } else { Operator::Rows }
+        match plan.plan.window {
+            Some(_) => Operator::Window(plan),
+            None if plan.is_scope => Operator::Scope,
+            None => Operator::Rows,
+        }
     }
 
     /// Whether it has a [`State`] for each subscription. It must then advance once, over no transactions, as it goes live.
@@ -78,14 +84,14 @@ impl<'p> Operator<'p> {
     /// Whether it can work out a transaction by reading its result afresh. If so, it is given whole transactions only,
     /// with a [`Cut`](crate::bundle::Cut) in place of rows that are too many. If not, it gets them all, a page at a time.
     pub fn takes_cuts(self) -> bool {
-        matches!(self, Operator::Window(_))
+        !matches!(self, Operator::Rows)
     }
 
     /// The order of which it needs only the first rows, if there is one. Moves are read in that order and cut short, and
     /// subscriptions are indexed by the part of it that they watch.
     pub fn order(self) -> Option<&'p Order> {
         match self {
-            Operator::Rows => None,
+            Operator::Rows | Operator::Scope => None,
             Operator::Window(plan) => Some(plan.order()),
         }
     }
@@ -99,7 +105,7 @@ impl<'p> Operator<'p> {
         delivered: impl FnOnce() -> Option<Position>,
     ) -> Option<ResultPage> {
         match self {
-            Operator::Rows => None,
+            Operator::Rows | Operator::Scope => None,
             Operator::Window(_) => window::cached(shared, worker, place, delivered),
         }
     }
@@ -108,6 +114,7 @@ impl<'p> Operator<'p> {
     pub fn open(self) -> Opening {
         match self {
             Operator::Rows => Opening::Rows(Box::default()),
+            Operator::Scope => Opening::Nothing,
             Operator::Window(_) => Opening::Window(Box::default()),
         }
     }
@@ -125,7 +132,7 @@ impl<'p> Operator<'p> {
     ) -> Result<Advance, Reason> {
         let Stretch { asker, subscription, from, through, ceiling } = stretch;
         Ok(match self {
-            Operator::Rows => Advance::Rows(subscription, Evaluation::new(from, bundles)),
+            Operator::Rows | Operator::Scope => Advance::Rows(subscription, Evaluation::new(from, bundles)),
             Operator::Window(_) => {
                 let bundles = Vec::from_iter(bundles);
                 // A window that live delivery has a margin for need not be read to learn that it can be.
@@ -155,7 +162,7 @@ impl<'p> Operator<'p> {
         budget: &mut Budget,
     ) -> bool {
         match self {
-            Operator::Rows => true,
+            Operator::Rows | Operator::Scope => true,
             Operator::Window(plan) => {
                 worker.windows.margin(id).is_none_or(|margin| rows.is_watched(plan, margin.watched(), budget))
             }
@@ -193,6 +200,7 @@ impl State {
 
 /// The work of [`Operator::open`].
 pub enum Opening {
+    Nothing,
     Rows(Box<RowsOpening>),
     Window(Box<WindowOpening>),
 }
@@ -207,6 +215,7 @@ impl Opening {
         budget: &mut Budget,
     ) -> Result<Option<ResultPage>, Reason> {
         match self {
+            Opening::Nothing => Ok(Some((Vec::new(), None))),
             Opening::Rows(it) => it.run(shared, worker, place, answer, budget).map_err(Reason::of_filter),
             Opening::Window(it) => it.run(shared, worker, place, budget),
         }

@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use sv_model::{Key, Position, Row};
-use sv_query::{EvalError, Keys, Params, Plan, SelectId, Subqueries};
+use sv_query::{EvalError, Params, Plan, SelectId, Subqueries};
 
 use crate::budget::{Budget, filter_units};
 use crate::ids::PathId;
@@ -22,7 +22,7 @@ pub enum Constants {
 
 /// Stands for the subquery by which a row has been reached, and counts the filter's work.
 #[derive(Default)]
-struct Reached(Cell<usize>);
+pub struct Reached(pub Cell<usize>);
 
 impl Subqueries for Reached {
     fn contains(&self, _: SelectId, _: &Key) -> Result<bool, EvalError> {
@@ -38,15 +38,10 @@ impl Subqueries for Reached {
     }
 }
 
-fn asks_only_for_keys(plan: &SharedPlan, select: SelectId) -> bool {
-    let [path] = &plan.plan.selects[select].paths[..] else { return false };
-    !path.index.by.is_multivalued() && plan.children(select).all(|child| path.keys == Keys::Values(child))
-}
-
 /// The access path, if the plan can have tallies.
 pub fn tallied_path(plan: &SharedPlan) -> Option<PathId> {
     plan.plan.aggregate.as_ref()?;
-    plan.paths_of(Plan::OUTER).next().filter(|_| asks_only_for_keys(plan, Plan::OUTER))
+    plan.paths_of(Plan::OUTER).next().filter(|_| plan.plan.asks_only_for_keys(Plan::OUTER))
 }
 
 /// Those for the tallies of groups and for those of views, if it can have such tallies.
@@ -57,7 +52,7 @@ pub fn constants(plan: &SharedPlan, params: &Params) -> [Option<Constants>; 2] {
         if plan.outer().keyed && plan.routes()[0] == [path] { Vec::new() } else { outside(Plan::OUTER) };
     let of_views = plan.children(Plan::OUTER).next().and_then(|child| match &plan.plan.selects[child] {
         select if select.keyed => Some(own.clone()),
-        select => (select.only_compares() && asks_only_for_keys(plan, child)).then(|| outside(child)),
+        select => (select.only_compares() && plan.plan.asks_only_for_keys(child)).then(|| outside(child)),
     });
     [Some(Constants::InGroups(own)), of_views.map(Constants::InViews)]
 }

@@ -14,7 +14,7 @@ use sv_model::{Key, Page};
 use sv_query::{Params, Plan};
 
 use self::filters::{Constants, constants};
-pub use self::filters::{counts, has_key, tallied_path};
+pub use self::filters::{Reached, counts, has_key, tallied_path};
 use self::tally::Loss;
 pub use self::tally::Tally;
 use crate::budget::Budget;

@@ -318,6 +318,7 @@ tuning! {
         /// Those that it may spend on sparing windows their rows. Any windows that are left find out in their own turns.
         sparing_work: work(1 << 18) >= 0,
         /// A window whose pages are shared takes its rows afresh from those, if a transaction changes more than this many.
+        /// So do the narrowed queries of a scope, if it moves more.
         storm_rows: fixed(512) >= 0,
         /// A window's reads carry its filter after this many pages. Those before are shared with windows of other filters.
         unfiltered_pages: fixed(3) >= 1,

@@ -215,12 +215,13 @@ impl Reading {
 
     /// There is no `time` for a change from before the lapse.
     fn take(&mut self, plan: &Plan, event: &Event, time: Option<u32>) {
-        let (plan, position) = (plan.of_relation(event.relation.0.into()), event.candidate.position);
+        let relation = if plan.aggregate.is_some() { Relation::OUTER } else { event.relation };
+        let (plan, position) = (plan.of_relation(relation.0.into()), event.candidate.position);
         let before = event.candidate.before.as_ref().filter(|_| event.operation != Operation::Insert);
         let after = event.candidate.after.as_ref().filter(|_| event.operation != Operation::Delete);
         // Any change makes a new version of an aggregate.
         let row = after.or(before).filter(|_| plan.aggregate.is_none());
-        let key = (event.relation, row.map(|it| plan.table.primary_key_of(it)).unwrap_or_default());
+        let key = (relation, row.map(|it| plan.table.primary_key_of(it)).unwrap_or_default());
         self.begun = self.begun.max(position);
         if let Some(time) = time.filter(|time| self.repeated_at.is_none_or(|earliest| *time < earliest)) {
             let hash = self.first_changes.hasher().hash_one(&key);

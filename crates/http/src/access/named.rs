@@ -250,6 +250,7 @@ impl NamedShape {
             narrowing: None,
             name: None,
             lookup_columns: self.definition.lookup_columns.as_deref().map(Box::from),
+            is_scope: false,
             relations: Vec::new(),
         }
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use base64::Engine;
 use sv_model::{Cells, Key, Row};
 use sv_query::{Aggregate, Difference, Fold, Grouping, Part, Plan};
-use sv_serve::{Encoding, Event, Operation};
+use sv_serve::{Encoding, Event, Operation, Relation};
 
 use super::message::{ELECTRIC, ORDERED_BASE64, write_key_text, write_string};
 use super::runs::Run;
@@ -86,6 +86,11 @@ impl Differences {
             }
         }
         event.encoded(ELECTRIC).get_or_init(|| {
+            if let (Relation::TOTALS, Some(difference)) = (event.relation, &event.candidate.after) {
+                let mut message = Vec::with_capacity(256);
+                write_row(&mut message, (plan, aggregate), difference);
+                return Row::new([Some(&message[..])]).encoded().into();
+            }
             let mut fold = new_fold();
             let mut messages = Vec::from_iter(
                 (!add_change(&mut fold, aggregate, event, &mut self.steps)).then(|| REFETCH.into()),
@@ -112,8 +117,11 @@ impl Differences {
     }
 }
 
-/// Returns false if an expression fails on one of its rows.
+/// Returns false if an expression fails on one of its rows, or if the event is a sum already.
 fn add_change(fold: &mut Fold, aggregate: &Aggregate, event: &Event, steps: &mut usize) -> bool {
+    if event.relation == Relation::TOTALS {
+        return false;
+    }
     let inputs = event.encoded(INPUTS).get_or_init(|| {
         let old = event.candidate.before.as_ref().filter(|_| event.operation != Operation::Insert);
         let new = event.candidate.after.as_ref().filter(|_| event.operation != Operation::Delete);

@@ -4,6 +4,7 @@
 //! stands for its own, and its slot is not read again until a change passes its [`Guard`].
 
 use smallvec::SmallVec;
+use sv_engine::Event;
 use sv_lens::{Guard, Version};
 use sv_model::Position;
 
@@ -57,7 +58,10 @@ impl<S: ChannelShape> Resting<S> {
             let former = rest.position();
             let live = rest.scope.is_open().then(|| rest.scope.take_live()).flatten();
             let is_calm = rest.scope.is_current() && rest.scope.client().shared.alerts() == rest.alerts;
-            match live.filter(|(events, _)| is_calm && events.len() * rest.queries.len() <= MOST_TESTS) {
+            let are_few = |events: &[Event]| {
+                events.len() * rest.queries.len() <= MOST_TESTS && !events.iter().any(Event::is_gap)
+            };
+            match live.filter(|(events, _)| is_calm && are_few(events)) {
                 Some((events, _)) if events.is_empty() => {}
                 Some((events, _)) => {
                     let mut rows = SmallVec::<[_; 4]>::from_iter(events.iter().flat_map(Version::all_of));

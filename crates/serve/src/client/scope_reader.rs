@@ -5,11 +5,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_engine::{Engine, Reason, SubscriptionId, TICK, Unanswered};
-use sv_lens::{Source, Watch};
+use sv_lens::{Lens, Reach, Source, Watch};
 use sv_limits::Fuel;
 use sv_model::{Cursor, Group, Page, Position, Priority, Row, Want};
 use sv_ports::{Read, StoreError};
-use sv_query::Filter;
+use sv_query::{Filter, Fold};
 use tokio::time::{Instant, sleep};
 
 use super::Client;
@@ -24,11 +24,18 @@ pub(crate) struct ScopeReader<'a> {
     client: &'a Client,
     narrowed: &'a Narrowed,
     fuel: Fuel,
+    /// Whether its client is current, and so is kept through a longer outage of the store.
+    pub is_live: bool,
 }
 
 impl<'a> ScopeReader<'a> {
     pub fn new(client: &'a Client, narrowed: &'a Narrowed, priority: Priority) -> ScopeReader<'a> {
-        ScopeReader { client, narrowed, fuel: client.front.scheduler.fuel(client.payer(), priority) }
+        ScopeReader {
+            client,
+            narrowed,
+            fuel: client.front.scheduler.fuel(client.payer(), priority),
+            is_live: false,
+        }
     }
 
     async fn ask<T>(
@@ -36,7 +43,7 @@ impl<'a> ScopeReader<'a> {
         at: Position,
         question: impl Fn(&Engine, SubscriptionId) -> Result<T, Unanswered>,
     ) -> Result<T, Stop> {
-        let Narrowed { host, scope_name, .. } = self.narrowed;
+        let Narrowed { host, .. } = self.narrowed;
         self.client.reach(at).await?;
         for _ in 0..HYDRATIONS {
             self.client.front.hearing.keeps_clients()?;
@@ -50,10 +57,6 @@ impl<'a> ScopeReader<'a> {
                 Err(Unanswered::NotHydrated) => drop(Box::pin(self.client.hold_views(at)).await?),
                 Err(Unanswered::FilterFailed(_)) => return Err(Stop::GivesUp("scope_failed")),
                 Err(Unanswered::Ended) => return Err(Refusal::from(Reason::Ended).into()),
-                Err(Unanswered::TooManyGroups) => {
-                    host.audiences.note_large(*scope_name);
-                    return Err(Stop::GivesUp("many_groups"));
-                }
             }
         }
         Err(Refusal::from(Reason::TooSlow).into())
@@ -103,22 +106,39 @@ impl<'a> ScopeReader<'a> {
         }
     }
 
+    /// The engine deals with them all before it pauses.
+    fn most_groups(&self) -> usize {
+        self.client.front.config.tuning.groups_per_turn.get() / 4
+    }
+
     /// How long it waits out an outage of the store. A client that is sent away must bring the same work to another node.
     fn patience(&self) -> Duration {
         let config = &self.client.front.config;
-        if self.fuel.priority() == Priority::Move { config.lease } else { config.tuning.short_outage.get() }
+        if self.is_live { config.lease } else { config.tuning.short_outage.get() }
     }
 }
 
 impl Source for ScopeReader<'_> {
     type Error = Stop;
 
-    async fn groups(&self, at: Position) -> Result<Vec<Group>, Stop> {
-        // The engine lists them with no pause.
-        let most = self.client.front.config.tuning.groups_per_turn.get() / 4;
+    async fn groups(&self, at: Position, most: usize) -> Result<Option<Vec<Group>>, Stop> {
+        let most = most.min(self.most_groups());
         let groups = self.ask(at, move |engine, scope| engine.groups_at(scope, at, most)).await?;
-        self.fuel.spend(8 * groups.len()).await;
+        self.fuel.spend(8 * groups.as_ref().map_or(0, Vec::len)).await;
         Ok(groups)
+    }
+
+    async fn groups_among(&self, at: Position, groups: Vec<Group>) -> Result<Vec<Group>, Stop> {
+        let mut reached = Vec::new();
+        for some in groups.chunks(self.most_groups().max(1)).map(Arc::<[Group]>::from) {
+            self.fuel.spend(8 * some.len()).await;
+            reached.extend(self.ask(at, move |engine, scope| engine.groups_among(scope, at, &some)).await?);
+        }
+        Ok(reached)
+    }
+
+    async fn fold(&self, lens: &Lens, reach: &Reach) -> Result<Fold, Stop> {
+        self.narrowed.host.tallies.fold(self, self.client.history(), lens, reach).await
     }
 
     async fn admits(&self, at: Position, rows: Vec<(Row, Option<Group>)>) -> Result<Vec<bool>, Stop> {

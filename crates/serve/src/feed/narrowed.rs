@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
-use sv_engine::{Candidate, Event, Progress};
+use sv_engine::{Event, Progress};
 use sv_lens::{Advanced, Guard};
 use sv_model::{Position, Priority};
 
-use super::{Feed, Step, Until};
+use super::{Feed, Step};
 use crate::client::ScopeReader;
 use crate::narrowed::{Narrowed, Stop};
 use crate::refusal::Refusal;
@@ -17,8 +17,6 @@ use crate::refusal::Refusal;
 const WORK_AT_ONCE: usize = 1024;
 /// What it pays beforehand for each of its scope's events.
 const EVENT_WORK: usize = 8;
-/// A lens crosses a larger one by reading its result twice, which can take four times as many pages.
-const PAGES_OF_A_LARGE_TRANSACTION: usize = 4;
 
 impl Feed {
     /// How far its scope must come before its lens can take what has happened to its related rows, if anything may have.
@@ -110,26 +108,18 @@ impl Feed {
     }
 
     async fn pass_through_lens(&mut self, narrowed: &Narrowed, step: Step) -> Result<Step, Stop> {
-        let priority = if self.is_current { Priority::Move } else { Priority::Resume };
+        // A gap's rows may have to be fetched and sorted, once for all who cross it. That must not delay small changes.
+        let is_small = self.is_current && !step.events.first().is_some_and(Event::is_gap);
+        let priority = if is_small { Priority::Move } else { Priority::Resume };
         // If the caller gives up waiting, the feed is where it was, and has forgotten its window.
         let mut memory = self.memory.as_mut().expect("a narrowed query's feed has one").take();
-        let reader = ScopeReader::new(&self.client, narrowed, priority);
-        let step = self.with_a_whole_transaction(step).await?;
-        let whole = whole_transactions(&step);
-        let mut step = match (&step.reached, step.events.first()) {
-            (Progress::Within(_), Some(first)) if whole.is_empty() => {
-                let Candidate { position, xid, .. } = *first.candidate;
-                let events = narrowed.lens.cross(&reader, (position, xid), &mut memory).await?;
-                Step { events: events.into(), reached: Progress::Through(position), is_newest: false }
-            }
-            _ => {
-                // A step is short, since a client keeps only the progress of those that end before its token does.
-                let (most, mut events) = (self.client.front.config.tuning.costly_page.get(), Vec::new());
-                let advanced =
-                    narrowed.lens.advance(&reader, &mut memory, (whole, most), &mut events).await?;
-                step.narrowed_to(advanced.events, events)
-            }
-        };
+        let mut reader = ScopeReader::new(&self.client, narrowed, priority);
+        reader.is_live = self.is_current;
+        // A step is short, since a client keeps only the progress of those that end before its token does.
+        let (most, mut events) = (self.client.front.config.tuning.costly_page.get(), Vec::new());
+        let whole = (whole_transactions(&step), most);
+        let advanced = narrowed.lens.advance(&reader, &mut memory, whole, &mut events).await?;
+        let mut step = step.narrowed_to(advanced.events, events);
         if narrowed.lens.has_relations() {
             let span = (self.progress.complete(), step.reached.complete());
             let (events, reached) =
@@ -140,27 +130,9 @@ impl Feed {
         self.memory = Some(memory);
         Ok(step)
     }
-
-    /// Reads on if the step is all inside one transaction, until that ends or has proved to be large.
-    async fn with_a_whole_transaction(&self, step: Step) -> Result<Step, Refusal> {
-        if !matches!(step.reached, Progress::Within(_)) || !whole_transactions(&step).is_empty() {
-            return Ok(step);
-        }
-        let (position, mut events) = (step.reached.begun(), step.events.to_vec());
-        let (mut of_scope, mut pages) = (Feed::at(self.client.scope(), step.reached), 1);
-        while (events.is_empty() || pages < PAGES_OF_A_LARGE_TRANSACTION)
-            && of_scope.progress.complete() < position
-        {
-            let next = of_scope.find(Until::Progress).await?;
-            let of_this_one = |event: &&Event| event.candidate.position == position;
-            events.extend(of_scope.pass(next).events.iter().take_while(of_this_one).cloned());
-            pages += 1;
-        }
-        let reached = of_scope.progress.clone().min(Progress::Through(position));
-        Ok(Step { events: events.into(), reached, is_newest: false })
-    }
 }
 
+/// Only a tail ends a step inside a transaction, and never inside its first, since a scope has gaps for the large ones.
 fn whole_transactions(step: &Step) -> &[Event] {
     let complete: Position = step.reached.complete();
     &step.events[..step.events.partition_point(|event| event.candidate.position <= complete)]

@@ -5,6 +5,7 @@
 //! with the query's own subscription, which gives the same stream.
 
 mod audiences;
+mod tallies;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,6 +19,7 @@ use sv_model::Position;
 use sv_query::Digest;
 
 pub(crate) use self::audiences::Audiences;
+pub(crate) use self::tallies::Tallies;
 use crate::forms::Form;
 use crate::kept_shape::KeptShape;
 use crate::node::Node;
@@ -31,6 +33,7 @@ pub(crate) struct Host {
     pub node: Arc<Node>,
     pub planner: Planner,
     pub audiences: Audiences,
+    pub tallies: Tallies,
 }
 
 pub(crate) struct Narrowed {
@@ -81,6 +84,7 @@ pub(crate) fn label(reason: GivesUp) -> &'static str {
         GivesUp::Scan => "scan",
         GivesUp::Time => "time",
         GivesUp::RowFails => "row_failed",
+        GivesUp::TooManyGroups => "many_groups",
         GivesUp::TooManyRows => "many_rows",
         GivesUp::Inconsistent => {
             debug_assert!(false, "a window disagrees with its scope's events");
@@ -118,6 +122,9 @@ impl Narrowed {
         self.is_open(scope)?;
         if let Some(own) = self.own.get() {
             return Ok(own.clone());
+        }
+        if reason == label(GivesUp::TooManyGroups) {
+            self.host.audiences.note_large(self.scope_name);
         }
         let (Host { node, planner, .. }, shape) = (&*self.host, self.shape.shape());
         let name = name_of(&shape);

@@ -30,7 +30,7 @@ use crate::common::Common;
 use crate::config::Config;
 use crate::driver;
 use crate::front::Front;
-use crate::narrowed::{Audiences, Host};
+use crate::narrowed::{Audiences, Host, Tallies};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::shared_log::{Heard, SharedLog};
@@ -143,7 +143,8 @@ impl Workers {
         tasks.spawn_on(node.front.clone().keep_hearing(), &runtime);
         tasks.spawn_on(snapshots.clone().run(node.front.clone()), &runtime);
         let (number, planner) = (node.number, Planner::new(node.clone()));
-        let host = Arc::new(Host { node, planner, audiences: Audiences::default() });
+        let tallies = Tallies::new(&node.config.account, &node.config.tuning);
+        let host = Arc::new(Host { node, planner, audiences: Audiences::default(), tallies });
         let worker = Worker { host, snapshots, arrivals: Arrivals::new(), runtime, _tasks: tasks, thread };
         self.all[number].get_or_init(|| Arc::new(worker));
     }

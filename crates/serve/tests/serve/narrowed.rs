@@ -16,7 +16,7 @@ fn with_lenses() -> Config {
 }
 
 /// One of a user's screens: the tasks that they may see, narrowed by the text.
-async fn screen(serve: &Serve, user: i64, text: &str) -> Subscription {
+pub async fn screen(serve: &Serve, user: i64, text: &str) -> Subscription {
     serve.subscribe(&shape("tasks", &format!("{} NARROWED BY {text}", visible_to(user)))).await.unwrap()
 }
 
@@ -25,7 +25,7 @@ fn id(row: &Row) -> i64 {
 }
 
 /// The ids in a first sync, and the feed that follows it.
-async fn open(subscription: &Subscription) -> (Vec<i64>, Feed) {
+pub async fn open(subscription: &Subscription) -> (Vec<i64>, Feed) {
     let mut page = subscription.first_sync(LATEST, None).await.unwrap();
     let mut ids = Vec::from_iter(page.rows.iter().map(id));
     while let Some(more) = page.more {
@@ -35,7 +35,7 @@ async fn open(subscription: &Subscription) -> (Vec<i64>, Feed) {
     (ids, subscription.follow_to_send(page.at))
 }
 
-async fn changes_through(feed: &mut Feed, end: Position) -> Result<Vec<(Operation, i64)>, Refusal> {
+pub async fn changes_through(feed: &mut Feed, end: Position) -> Result<Vec<(Operation, i64)>, Refusal> {
     let mut changes = Vec::new();
     loop {
         let chunk = feed.next().await?;

@@ -1,0 +1,175 @@
+//! What narrowed queries cost when their users see many rows. The simulation's `screens` checks far more answers.
+
+use std::sync::Arc;
+
+use sv_engine::LATEST;
+use sv_model::Position;
+use sv_query::{Difference, Grouping, Shape};
+use sv_serve::{Config, Feed, Operation, Relation, Serve, Subscription};
+
+use crate::narrowed::{changes_through, open, screen};
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
+use crate::world::{World, shape};
+
+const TASKS_PER_PROJECT: i64 = 3000;
+
+/// Team N has the projects 2N and 2N + 1. Task N is in project N % 6, and its assignee is N % 5. No row is cached, so that
+/// each read is counted, and a page has some hundreds of rows.
+async fn three_teams() -> (Arc<World>, Serve) {
+    #[cfg(debug_assertions)]
+    sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
+    let world = kestrel();
+    world.commit((0..6).map(|project| put(TEAM_PROJECTS, project, project / 2, project)));
+    world.commit((0..6 * TASKS_PER_PROJECT).map(|task| put(TASKS, task, task % 6, task % 5)));
+    let serve = world.serve(Config { page_bytes: 4 << 10, cached_row_bytes: 0, ..Config::default() }).await;
+    (world, serve)
+}
+
+fn join(user: i64, team: i64) -> (u32, i64, Option<crate::world::Values>) {
+    put(MEMBERS, 10 * user + team, user, team)
+}
+
+fn take_reads(world: &World) -> usize {
+    std::mem::take(&mut world.0.lock().reads)
+}
+
+async fn count(serve: &Serve, shapes_filter: &str, filter: &str) -> (i64, Feed) {
+    count_at(serve, LATEST, shapes_filter, filter).await
+}
+
+/// How many of a user's tasks pass a filter, and the feed that follows.
+async fn count_at(serve: &Serve, at: Position, shapes_filter: &str, filter: &str) -> (i64, Feed) {
+    let grouping = Grouping::new(None, Some("count(*)"), None).unwrap();
+    let shape = Shape { grouping, ..shape("tasks", &format!("{shapes_filter} NARROWED BY {filter}")) };
+    let subscription: Subscription = serve.subscribe(&shape).await.unwrap();
+    let page = subscription.first_sync(at, None).await.unwrap();
+    assert!(page.more.is_none());
+    let rows = page.rows.iter().map(|row| Difference::from_row(row).unwrap().rows).sum();
+    (rows, subscription.follow_to_send(page.at))
+}
+
+/// What an aggregate's events add to its count, and how many they are.
+async fn added_through(feed: &mut Feed, end: Position) -> (i64, usize) {
+    let (mut added, mut events) = (0, 0);
+    loop {
+        let chunk = feed.next().await.unwrap();
+        for event in chunk.events.iter() {
+            let sum = event.candidate.after.as_ref().filter(|_| event.relation == Relation::TOTALS);
+            added += sum.map_or(event.weight.into(), |row| Difference::from_row(row).unwrap().rows);
+            events += 1;
+        }
+        if chunk.through.is_some_and(|through| through >= end) {
+            return (added, events);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn colleagues_share_the_reading_of_a_count_whichever_teams_each_is_in() {
+    let (world, serve) = three_teams().await;
+    let teams: [&[i64]; 6] = [&[0, 1], &[1, 2], &[0], &[0, 1, 2], &[2], &[0, 2]];
+    world.commit((0..).zip(teams).flat_map(|(user, teams)| teams.iter().map(move |team| join(user, *team))));
+    let (mut feeds, mut reads) = (Vec::new(), Vec::new());
+    for (user, teams) in (0..).zip(teams) {
+        take_reads(&world);
+        let (rows, feed) = count(&serve, &visible_to(user), "assignee + 0 > 0").await;
+        assert_eq!(rows, 4800 * teams.len() as i64);
+        feeds.push(feed);
+        reads.push(take_reads(&world));
+    }
+    assert!(reads[0] > 20 && reads[3..].iter().all(|reads| *reads <= 5), "{reads:?}");
+
+    // One task leaves the count, one changes teams, and one is new.
+    world.commit([put(TASKS, 1, 1, 0), put(TASKS, 2, 4, 2), put(TASKS, -1, 5, 1), join(6, 0), join(6, 2)]);
+    pass_time(&world, 1).await;
+    take_reads(&world);
+    assert_eq!(count(&serve, &visible_to(6), "assignee + 0 > 0").await.0, 9601);
+    assert!(take_reads(&world) <= 5);
+    assert_eq!(count(&serve, &visible_to(6), "assignee + 0 > 3").await.0, 2400);
+    assert_eq!(serve.status().subscriptions, 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_count_at_an_earlier_position_has_the_later_changes_taken_out() {
+    let (world, serve) = three_teams().await;
+    let earlier = world.commit([join(0, 0)]);
+    let _open = count(&serve, &visible_to(0), "id + 0 >= 0").await;
+    world.commit([(TASKS, 0, None)]);
+    pass_time(&world, 1).await;
+    assert_eq!(count(&serve, &visible_to(0), "id + 0 >= 0").await.0, 2 * TASKS_PER_PROJECT - 1);
+    take_reads(&world);
+    assert_eq!(count_at(&serve, earlier, &visible_to(0), "id + 0 >= 0").await.0, 2 * TASKS_PER_PROJECT);
+    assert!(take_reads(&world) <= 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_count_is_sent_one_sum_for_a_team_that_its_user_joins_or_leaves() {
+    let (world, serve) = three_teams().await;
+    world.commit([join(0, 0), join(1, 1)]);
+    let (_colleague, (_, mut feed)) = (
+        count(&serve, &visible_to(1), "id + 0 >= 0").await,
+        count(&serve, &visible_to(0), "id + 0 >= 0").await,
+    );
+    take_reads(&world);
+    let end = world.commit([join(0, 1), (TASKS, 0, None), (TASKS, 2, None)]);
+    assert_eq!(added_through(&mut feed, end).await, (2 * TASKS_PER_PROJECT - 2, 1));
+    let end = world.commit([(MEMBERS, 1, None)]);
+    assert_eq!(added_through(&mut feed, end).await, (1 - 2 * TASKS_PER_PROJECT, 1));
+    // The team's rows are over twenty pages.
+    assert!(take_reads(&world) <= 15);
+    assert_eq!(serve.status().subscriptions, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shapes_other_conditions_keep_each_users_count_apart() {
+    let (world, serve) = three_teams().await;
+    world.commit([join(1, 0), join(2, 0)]);
+    for (user, expected) in [(1, 1200), (2, 2400)] {
+        let visible = format!("assignee + 0 < {user} AND {}", visible_to(user));
+        assert_eq!(count(&serve, &visible, "id + 0 >= 0").await.0, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_is_not_full_reads_only_the_groups_that_a_grant_brings_or_writes() {
+    let (world, serve) = three_teams().await;
+    world.commit([join(0, 0), join(0, 1)]);
+    take_reads(&world);
+    let (ids, mut feed) = open(&screen(&serve, 0, "id % 9000 IN (3, 4) ORDER BY id LIMIT 9").await).await;
+    let whole = take_reads(&world);
+    assert_eq!(ids, [3, 9003]);
+    let end = world.commit([join(0, 2)]);
+    assert_eq!(
+        changes_through(&mut feed, end).await.unwrap(),
+        [(Operation::Insert, 4), (Operation::Insert, 9004)]
+    );
+    assert!(take_reads(&world) < whole);
+    let end = world.commit([(MEMBERS, 2, None), (TASKS, 3, None)]);
+    assert_eq!(
+        changes_through(&mut feed, end).await.unwrap(),
+        [3, 4, 9004].map(|id| (Operation::Delete, id))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_a_grant_fills_exactly_knows_that_more_rows_follow() {
+    let (world, serve) = three_teams().await;
+    let (_, mut feed) = open(&screen(&serve, 0, "id + 0 >= 0 ORDER BY id LIMIT 2").await).await;
+    world.commit([join(0, 0)]);
+    let end = world.commit([(TASKS, 0, None)]);
+    let (gone, come) = (Operation::Delete, Operation::Insert);
+    assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(come, 0), (come, 1), (gone, 0), (come, 6)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_query_of_one_group_is_derived_however_many_its_user_may_see() {
+    let (world, serve) = three_teams().await;
+    world.commit((6..5000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    world.commit([put(TASKS, -1, 4321, 1), put(TASKS, -2, 5001, 1)]);
+    pass_time(&world, 1).await;
+    let (ids, mut feed) = open(&screen(&serve, 1, "project IN (4321, 5001)").await).await;
+    assert!(ids.is_empty());
+    let end = world.commit([join(1, 1)]);
+    assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(Operation::Insert, -1)]);
+    assert_eq!(serve.status().subscriptions, 1);
+}
