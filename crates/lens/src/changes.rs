@@ -14,7 +14,7 @@ use crate::fit::{Home, Lens, groups_in};
 use crate::related::Related;
 use crate::scan::WORK_PER_STEP;
 use crate::source::{Commons, GivesUp, Source};
-use crate::window::{Packed, Step, Window, Written};
+use crate::window::{FirstRows, Packed, Step, Window, Written};
 
 /// The work of moving one row in a window and making its event, in the engine's units.
 const WINDOW_ROW_WORK: usize = 32;
@@ -96,7 +96,7 @@ enum Need {
 #[derive(Default)]
 struct Supplies {
     /// All of the window's rows before it.
-    rows: Option<Vec<Row>>,
+    rows: Option<FirstRows>,
     next_rows: Option<Vec<Row>>,
     homes: Vec<(usize, Group)>,
 }
@@ -267,7 +267,7 @@ impl Lens {
         supplies: &Supplies,
         out: &mut Vec<Event>,
     ) -> Result<Option<Need>, GivesUp> {
-        let read = supplies.rows.as_deref().map(|rows| self.window_of(rows)).transpose()?;
+        let read = supplies.rows.as_ref().map(|rows| self.window_of(rows)).transpose()?;
         let fence = match (&read, &memory.window) {
             (Some(window), _) => window.fence(),
             (None, Some(packed)) => packed.fence.as_ref(),

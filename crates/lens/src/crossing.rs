@@ -29,16 +29,9 @@ impl Lens {
             reach.groups.sort_unstable();
             let found = match self.plan.window {
                 // One row more than fits shows that the window is full.
-                Some(_) => (self
-                    .first_in(
-                        source,
-                        reach,
-                        self.limit() + usize::from(!planted!("gap-fills-window-unnoticed")),
-                    )
-                    .await?
-                    .into_iter())
-                .map(|row| (self.window_cursor(gap.position, &row), row))
-                .collect(),
+                Some(_) => (self.first_in(source, reach, self.room(true) + 1).await?.into_iter())
+                    .map(|row| (self.window_cursor(gap.position, &row), row))
+                    .collect(),
                 None => self.all_rows(source, reach, most_reads(reach)).await?,
             };
             for (Cursor { group, primary_key, .. }, row) in found {

@@ -24,16 +24,14 @@ pub(crate) const BEFORE: usize = 0;
 pub(crate) const AFTER: usize = 1;
 
 impl Difference {
-    pub fn set(&mut self, side: usize, Cursor { group, primary_key, .. }: Cursor, row: Row) {
-        self.0.entry(primary_key).or_default().sides[side] = Some((group, row));
+    /// The row is `None` if the result lacks it on that side.
+    pub fn set(&mut self, side: usize, Cursor { group, primary_key, .. }: Cursor, row: Option<Row>) {
+        self.0.entry(primary_key).or_default().sides[side] = row.map(|row| (group, row));
     }
 
-    /// Notes that a row is not in the result afterwards. Unless the transaction has written it, it was there before.
+    /// Notes that a row has left the result, unless the transaction wrote it and it has been set already.
     pub fn push_out(&mut self, Cursor { group, primary_key, .. }: Cursor, row: Row) {
-        self.0
-            .entry(primary_key)
-            .and_modify(|change| change.sides[AFTER] = None)
-            .or_insert(Change { sides: [Some((group, row)), None], shared: None });
+        self.0.entry(primary_key).or_insert(Change { sides: [Some((group, row)), None], shared: None });
     }
 
     /// Has a row that the transaction wrote sent as this candidate.

@@ -7,6 +7,7 @@ use crate::changes::Memory;
 use crate::fit::{Lens, window_group};
 use crate::scan::Reach;
 use crate::source::{GivesUp, Source};
+use crate::window::FirstRows;
 
 /// A result that cannot be sent in pages gives up if it needs more than this many of the store's, which is as much as
 /// the row cache has of one group.
@@ -39,8 +40,10 @@ impl Lens {
         memory: &mut Memory,
     ) -> Result<Opened, S::Error> {
         if self.plan.window.is_some() {
-            let mut rows = self.window_at(source, at).await?;
-            memory.keep(self.window_of(&rows)?, self);
+            let first = self.window_at(source, at).await?;
+            memory.keep(self.window_of(&first)?, self);
+            let mut rows = first.rows;
+            rows.truncate(self.limit());
             if let Some(after) = after {
                 let last =
                     rows.iter().position(|row| self.plan.table.primary_key_of(row) == after.primary_key);
@@ -101,9 +104,10 @@ impl Lens {
         }
     }
 
-    /// All the rows of a window, in its order.
-    pub(crate) async fn window_at<S: Source>(&self, source: &S, at: Position) -> Result<Vec<Row>, S::Error> {
-        self.first_in(source, &self.reach(source, at).await?, self.limit()).await
+    pub(crate) async fn window_at<S: Source>(&self, source: &S, at: Position) -> Result<FirstRows, S::Error> {
+        let reach = self.reach(source, at).await?;
+        let has_margin = source.are_many(reach.groups.len());
+        Ok(FirstRows { rows: self.first_in(source, &reach, self.room(has_margin)).await?, has_margin })
     }
 
     /// A window's first so many rows in some groups.

@@ -91,6 +91,9 @@ pub trait Source: Sync {
     /// The sum of the [tallies](Lens::tally) of any parts that the groups are divided into.
     fn fold(&self, lens: &Lens, reach: &Reach) -> impl Future<Output = Result<Fold, Self::Error>> + Send;
 
+    /// Whether a read of so many groups costs enough for a window to keep more rows than it needs.
+    fn are_many(&self, groups: usize) -> bool;
+
     fn page_bytes(&self) -> usize;
 
     fn fuel(&self) -> &Fuel;

@@ -290,6 +290,8 @@ tuning! {
 
         /// If memory allows, a window caches half its limit of rows beyond its fence, but at least this many.
         rows_beyond_fence: fixed(32) >= 0,
+        /// A derived window keeps some only if it has more groups than this. Reading those takes as long as a few deliveries.
+        groups_for_a_margin: fixed(64) >= 0,
         /// A transaction is cut once it has had this many events for each row of the margin. They nearly always fill it.
         events_per_row: fixed(4) >= 1,
         /// A move that is skimmed has the quota of this many transactions.

@@ -172,6 +172,10 @@ impl Source for ScopeReader<'_> {
         Box::new(self.client.front.watches.begin(self.narrowed.lens.plan(), self.client.shared.id))
     }
 
+    fn are_many(&self, groups: usize) -> bool {
+        self.client.front.config.tuning.groups_for_a_margin.is_exceeded_by(groups)
+    }
+
     fn page_bytes(&self) -> usize {
         self.client.front.config.page_bytes
     }

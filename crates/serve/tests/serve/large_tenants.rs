@@ -1,7 +1,10 @@
 //! What narrowed queries cost when their users see many rows. The simulation's `screens` checks far more answers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use sv_engine::LATEST;
 use sv_model::Position;
 use sv_query::{Difference, Grouping, Shape};
@@ -9,7 +12,7 @@ use sv_serve::{Config, Feed, Operation, Relation, Serve, Subscription};
 
 use crate::narrowed::{changes_through, open, screen};
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
-use crate::world::{World, shape};
+use crate::world::{World, shape, values};
 
 const TASKS_PER_PROJECT: i64 = 3000;
 
@@ -172,4 +175,49 @@ async fn a_query_of_one_group_is_derived_however_many_its_user_may_see() {
     let end = world.commit([join(1, 1)]);
     assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(Operation::Insert, -1)]);
     assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_over_many_groups_seldom_reads_and_has_its_first_rows_after_every_commit() {
+    let (world, serve) = three_teams().await;
+    world.commit((100..200).map(|project| put(TEAM_PROJECTS, project, 9, project)).chain([join(0, 9)]));
+    let mut tasks = BTreeMap::from_iter((1..=200).map(|n| (-n, n)));
+    world.commit(tasks.iter().map(|(id, rank)| put(TASKS, *id, 100 - id % 100, *rank)));
+    pass_time(&world, 1).await;
+    let (ids, mut feed) = open(&screen(&serve, 0, "id < 0 ORDER BY assignee, id LIMIT 10").await).await;
+    let (mut held, mut dice, mut reading_commits) = (BTreeSet::from_iter(ids), StdRng::seed_from_u64(1), 0);
+    for _ in 0..500 {
+        let mut ids = Vec::from_iter(tasks.keys().copied());
+        ids.sort_by_key(|id| (tasks[id], *id));
+        // A few of the first rows go elsewhere among those, or to the end.
+        let chosen = BTreeSet::from_iter((0..dice.random_range(1..4)).map(|_| ids[dice.random_range(0..30)]));
+        for id in &chosen {
+            let beside = if dice.random_bool(0.2) { 199 } else { dice.random_range(0..30) };
+            tasks.insert(*id, tasks[&ids[beside]] + dice.random_range(-1..2));
+        }
+        take_reads(&world);
+        let end = world.commit(chosen.iter().map(|id| put(TASKS, *id, 100 - id % 100, tasks[id])));
+        serve.reach(serve.epoch().unwrap(), end).await.unwrap();
+        loop {
+            let chunk = feed.now().await.unwrap();
+            for event in chunk.events.iter() {
+                let id = values(event.candidate.after.as_ref().or(event.candidate.before.as_ref()).unwrap())
+                    [0]
+                .unwrap();
+                assert!(match event.operation {
+                    Operation::Insert => held.insert(id),
+                    Operation::Update => held.contains(&id),
+                    Operation::Delete => held.remove(&id),
+                });
+            }
+            if chunk.through >= Some(end) {
+                break;
+            }
+            tokio::task::yield_now().await;
+        }
+        ids.sort_by_key(|id| (tasks[id], *id));
+        assert_eq!(held, BTreeSet::from_iter(ids[..10].iter().copied()));
+        reading_commits += usize::from(take_reads(&world) > 0);
+    }
+    assert!(reading_commits < 30, "{reading_commits}");
 }
