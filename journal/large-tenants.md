@@ -2,8 +2,6 @@
 
 Kestrel's users see about 1,000 rows each. [A support desk](../tools/benchmarks/sweep/README.md#the-support-desk) was added to the sweep to see what [lenses](lenses.md) cost users who see 100,000 or more. This entry has what it showed, and the four changes that followed.
 
-RESULTS
-
 ## A scope gets a gap for a large transaction
 
 A scope read, routed and decided every row of a grant, and put them in its tail. Each lens then read four pages of those before it gave up on them and read its own result twice.
@@ -52,4 +50,5 @@ A read costs about 1 µs for each group, and a window read whenever a row left i
 
 ## What is left
 
-LEFT
+- A scope still hears of every change to its tenant's rows.
+- A window or a count over more than 4,096 groups gets a subscription of its own, and costs what it did.

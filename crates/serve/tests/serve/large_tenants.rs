@@ -29,7 +29,7 @@ async fn three_teams() -> (Arc<World>, Serve) {
 }
 
 fn join(user: i64, team: i64) -> (u32, i64, Option<crate::world::Values>) {
-    put(MEMBERS, 10 * user + team, user, team)
+    put(MEMBERS, 10 * user + team, team, user)
 }
 
 fn take_reads(world: &World) -> usize {
