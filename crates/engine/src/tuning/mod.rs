@@ -242,7 +242,8 @@ tuning! {
 
         /// A first sync begins by asking for this many groups, so that it does not wait for fills that it will not use.
         first_groups: fixed(512) >= 1,
-        /// No later read of a scan asks for fewer groups than this, if as many are left.
+        /// No later read of a scan asks for fewer groups than this, if as many are left. A read of more takes longer in
+        /// proportion, so a derived window over more keeps rows beyond its limit.
         fewest_groups: fixed(64) >= 1,
         /// Small pages double up to this size, so that a long read is not all round trips.
         grown_page_bytes: fixed(64 << 10) >= 0 or to gain 1024,
@@ -290,8 +291,6 @@ tuning! {
 
         /// If memory allows, a window caches half its limit of rows beyond its fence, but at least this many.
         rows_beyond_fence: fixed(32) >= 0,
-        /// A derived window keeps some only if it has more groups than this. Reading those takes as long as a few deliveries.
-        groups_for_a_margin: fixed(64) >= 0,
         /// A transaction is cut once it has had this many events for each row of the margin. They nearly always fill it.
         events_per_row: fixed(4) >= 1,
         /// A move that is skimmed has the quota of this many transactions.

@@ -173,7 +173,7 @@ impl Source for ScopeReader<'_> {
     }
 
     fn are_many(&self, groups: usize) -> bool {
-        self.client.front.config.tuning.groups_for_a_margin.is_exceeded_by(groups)
+        self.client.front.config.tuning.fewest_groups.is_exceeded_by(groups)
     }
 
     fn page_bytes(&self) -> usize {
