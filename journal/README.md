@@ -193,6 +193,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [A unique index as a key](unique-keys.md): no trigger announces its loss in time, so the table is put in doubt.
 - [Screens at `73920182`](screens-at-73920182.md): the row cache and shared plans save 5% of the cores, first syncs are slower, and no size passes.
 - [Lenses](lenses.md): narrowed queries are derived from their named shape's subscription, exactly. They lost until plans were shared.
+- [Narrowed queries in large tenants](large-tenants.md): gaps for large moves, tallies that readers keep, and what a support desk costs.
 - [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.
 - [Filters by a related row](related-filters.md): a client's subquery is the named shape's own filter, with the client's conditions tested last.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
