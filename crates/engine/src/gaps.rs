@@ -1,7 +1,7 @@
-//! Which transactions a [scope](crate::Input::SubscribeScope) is not given the rows of.
+//! Which transactions a *scope* is not given the rows of.
 //!
 //! Its narrowed queries want a few dozen rows each, or a count. Past some hundreds of moved rows, they find those more cheaply
-//! by reading than by testing every row. So the move is not read any further, and its readers get a [gap](crate::Event::is_gap).
+//! by reading than by testing every row. So the move is not read any further, and its readers get a [gap](crate::event::Event::is_gap).
 
 use sv_model::Position;
 use sv_query::Plan;

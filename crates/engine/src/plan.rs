@@ -15,7 +15,7 @@ use crate::tuning::Tuning;
 /// All subscriptions whose queries differ only in their constants share one of these.
 pub struct SharedPlan {
     pub plan: Arc<Plan>,
-    /// Whether its subscriptions are [scopes](crate::Input::SubscribeScope).
+    /// Whether its subscriptions are scopes, which have gaps in their streams.
     pub is_scope: bool,
     pub tuning: Arc<Tuning>,
     /// By [`PathId`]: the access paths of every select, and then the paths of routes that are not among those.

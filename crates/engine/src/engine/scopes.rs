@@ -1,6 +1,6 @@
 //! What a subscription's rows are at a position, for a caller that reads them itself.
 //!
-//! A [scope](crate::Input::SubscribeScope) is a subscription of plain rows from which the caller derives narrower queries. It asks which groups hold the
+//! A *scope* is a subscription of plain rows from which the caller derives narrower queries. It asks which groups hold the
 //! rows, reads those, and then asks which of the rows belong. Both answers come from the views alone, at once.
 
 use sv_model::{Group, Position, Row, planted};
