@@ -341,6 +341,9 @@ impl Reception {
             // A worker that ends a channel has written why.
             _ => return Err(NODE_LOST),
         };
+        if is_urgent {
+            self.record.end_joining_shapes();
+        }
         if !self.record.mark().is_resumable() {
             return if is_urgent { Err(NODE_LOST) } else { Ok(None) };
         }

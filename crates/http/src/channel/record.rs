@@ -252,6 +252,22 @@ impl Record {
         has_any
     }
 
+    /// If only they keep the channel from going on with another worker, it ends the shapes that have yet to join. The client
+    /// then discards what it has of them, and adds them again. The worker must be left at once.
+    pub fn end_joining_shapes(&mut self) {
+        let (mark, Worker::Called(call)) = (self.mark(), &self.worker) else { return };
+        if mark.standing != Standing::Joining {
+            return;
+        }
+        for Recorded { id, resumption, .. } in &mut self.shapes {
+            if let Some(it) = resumption.as_mut().filter(|it| !it.start.is_member) {
+                let problem = Problem::Unavailable("the shape has been lost with its serve node");
+                it.ending.get_or_insert_with(|| NodeFrame::ended_text(*id, problem).into());
+            }
+        }
+        call.set_mark(mark.with(Standing::Resumable, mark.gzip));
+    }
+
     pub fn take_notes(&mut self, notes: Vec<Note>) {
         for Note { key, handle, is_derived } in notes {
             if handle.is_none() {

@@ -66,6 +66,8 @@ struct Output {
     keys: Vec<(ShapeId, Key)>,
     /// The shapes of which the client has been sent something that no checkpoint has had it apply.
     kept_aside: SmallVec<[ShapeId; 4]>,
+    /// Whether any of those may be a member.
+    has_member_aside: bool,
 }
 
 impl Output {
@@ -102,6 +104,9 @@ impl Output {
                 _ if is_last && (self.kept_aside.is_empty() || planted!("handover-with-changes-aside")) => {
                     Standing::Resumable
                 }
+                _ if is_last && (!self.has_member_aside || planted!("member-taken-for-a-newcomer")) => {
+                    Standing::Joining
+                }
                 _ => Standing::Unfinished,
             };
             let bytes = encode(&{ frames }, self.encoding, &mut self.mark.gzip);
@@ -128,8 +133,18 @@ impl Session {
         orders: Orders,
     ) -> BoxFuture<'static, Signal> {
         let ChannelStart { entries, encoding, mark, cursor, cursor_handle, heartbeat, .. } = *start;
-        let (frames, bytes, notes, keys, kept_aside) = Default::default();
-        let output = Output { line: line.clone(), encoding, frames, bytes, notes, mark, keys, kept_aside };
+        let (frames, bytes, notes, keys, kept_aside, has_member_aside) = Default::default();
+        let output = Output {
+            line: line.clone(),
+            encoding,
+            frames,
+            bytes,
+            notes,
+            mark,
+            keys,
+            kept_aside,
+            has_member_aside,
+        };
         let channel = match Channel::open(&admission.serve) {
             Ok(channel) => channel,
             Err(refusal) => return Box::pin(output.close(refusal)),
@@ -302,6 +317,7 @@ impl Session {
         finished.iter_mut().for_each(|framer| framer.end_transaction());
         if let Some(messages) = finished.as_mut().or(self.framers.get_mut(&id)).and_then(|it| it.take_array())
         {
+            self.output.has_member_aside |= member.has_joined || member.is_resumed;
             self.output.send_aside(id, NodeFrame::Changes(id, messages));
         }
     }
@@ -328,6 +344,7 @@ impl Session {
         }
         let Session { channel, output, .. } = self;
         checkpoint.joined.retain(|(id, handle)| output.note(*id, Some(*handle), channel.is_derived(*id)));
+        output.has_member_aside = false;
         output.kept_aside.retain(|id| channel.shape_mut(*id).is_some_and(|member| !member.has_joined));
         output.mark =
             Mark::at(checkpoint.position, checkpoint.witness).with(Standing::Resumable, output.mark.gzip);

@@ -21,6 +21,8 @@ pub struct Call {
     standby: Option<Conversation>,
     /// Whether the worker has yet to take up an offer.
     is_offered: bool,
+    /// [`Link::delivered`] of the node that it has left. An idle client's mark is seconds older.
+    delivered: Position,
 }
 
 impl Call {
@@ -34,7 +36,7 @@ impl Call {
             current.0.tell(Heard::Review);
             edge.has_arrival.store(true, Relaxed);
         }
-        Ok(Call { edge, current, standby: None, is_offered: false })
+        Ok(Call { edge, current, standby: None, is_offered: false, delivered: Position::default() })
     }
 
     pub fn send(&self, order: Order) {
@@ -99,8 +101,9 @@ impl Call {
             next.0.tell(Heard::Leave { is_lost: true });
         }
         next.0.tell(Heard::Review);
-        next.set_mark(self.mark());
+        next.succeed(&self.current);
         let was_lasting = matches!(self.current.0.role(), Role::Lasting(_));
+        self.delivered = Position(self.current.0.link.delivered.load(Relaxed));
         (self.current, self.is_offered) = (next, false);
         if was_lasting {
             self.stay();
@@ -112,7 +115,8 @@ impl Call {
     /// All of a lost node's calls come to the next at once. So each waits for [`Heard::Ready`], and begins only then. It
     /// waits longer if its client `is_idle`, and lacks nothing unless there has been a change since its mark.
     pub fn offer(&mut self, queries: usize, is_idle: bool) {
-        let stuck_at = Some(if is_idle { self.mark().position } else { Position::default() });
+        let stuck_at =
+            Some(if is_idle { self.mark().position.max(self.delivered) } else { Position::default() });
         self.send(Order::Offer(Some(Offer { queries, stuck_at })));
         self.is_offered = true;
     }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -29,6 +29,8 @@ pub struct Link {
     is_closed: AtomicBool,
     /// How many of its conversations are standbys.
     pub standbys: AtomicUsize,
+    /// A position through which its node has very likely sent every change.
+    pub delivered: AtomicU64,
 }
 
 /// All that is looked at regularly is here, since an inbox's memory is cold.
@@ -105,8 +107,8 @@ pub enum Role {
 
 impl Link {
     pub fn new(node: NodeId, send: impl Fn(Up) + Send + Sync + 'static) -> Arc<Link> {
-        let (slots, is_closed, standbys) = Default::default();
-        Arc::new(Link { node, send: Box::new(send), slots, is_closed, standbys })
+        let (slots, is_closed, standbys, delivered) = Default::default();
+        Arc::new(Link { node, send: Box::new(send), slots, is_closed, standbys, delivered })
     }
 
     pub fn attach(self: &Arc<Link>, hash: u64) -> Conversation {
@@ -271,6 +273,13 @@ impl Conversation {
     /// Asks for [`Heard::Silence`].
     pub fn set_patience(&self, patience: Duration) {
         self.0.link.slots.lock()[key(self.0.id)].patience = Some(patience);
+    }
+
+    /// Goes on where another has left the client, which has been silent for as long.
+    pub fn succeed(&self, other: &Conversation) {
+        self.set_mark(other.0.mark());
+        let silent_since = other.0.link.slots.lock()[key(other.0.id)].silent_since;
+        self.0.link.slots.lock()[key(self.0.id)].silent_since = silent_since;
     }
 
     pub fn set_mark(&self, mark: Mark) {

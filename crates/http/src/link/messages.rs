@@ -60,6 +60,8 @@ pub enum Standing {
     /// The client has been sent nothing beyond the position, so any worker can go on from there.
     #[default]
     Resumable,
+    /// It has been sent more only of shapes that have yet to join its channel. The others can go on once those have ended.
+    Joining,
     /// It has been sent a part of what leads to a later position.
     Unfinished,
     /// It has been sent a part of a frame, so no other frame may follow.

@@ -9,6 +9,7 @@
 //! is filled faster than it can take.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -83,6 +84,8 @@ impl ServeNode {
 
     pub fn take_report(&mut self, report: Report) {
         let former = std::mem::replace(&mut self.report, report);
+        let is_on_time = self.condition == Condition::Fit && former.history == report.history;
+        self.link.delivered.store(if is_on_time { former.frontier.0 } else { 0 }, Relaxed);
         if former.frontier != report.frontier {
             self.advanced = Instant::now();
         }

@@ -23,7 +23,8 @@ use tokio::time::{Instant, timeout};
 /// So many queries are admitted in one round, which takes a few milliseconds.
 const TURNS: usize = 128;
 /// So many may be on their way from the edges, which is enough to keep a worker busy while an edge takes 20 ms to answer.
-const INVITED: usize = 1024;
+/// A client that is waiting queues behind them.
+const INVITED: usize = 512;
 /// So many of those may be in no hurry.
 const SPARE: usize = 256;
 /// A new query is about as much work as this many that resume.

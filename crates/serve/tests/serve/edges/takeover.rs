@@ -122,7 +122,7 @@ async fn a_channel_stays_with_a_node_that_is_stopping_until_the_next_has_room() 
     assert!(screens.iter().all(Screen::has_moved));
 }
 
-/// It fails with `BUG=handover-with-changes-aside`.
+/// It fails with `BUG=handover-with-changes-aside`, and with `BUG=member-taken-for-a-newcomer`.
 #[tokio::test(start_paused = true)]
 async fn a_channel_is_not_handed_over_while_its_client_has_changes_kept_aside() {
     #[cfg(debug_assertions)]
@@ -168,4 +168,47 @@ async fn a_channels_new_queries_wait_for_a_node_that_is_late_and_are_not_refused
     assert!(serve.overload().is_some());
     pass_time(&world, 5).await;
     assert_eq!((screen.count("page"), screen.count("ended")), (32, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shape_that_is_catching_up_when_its_node_is_lost_ends_and_the_channel_goes_on() {
+    let mut ended = 0;
+    for wires in [[Wire::Cut, Wire::Open], [Wire::Open, Wire::Cut]] {
+        let rig = Rig::new().await;
+        let (mut channel, url) = (open_channel(&rig, 0).await, url("project = 7"));
+        let start = rig.door.get(&format!("{url}&offset=now"), "identity").await;
+        let [handle, offset] =
+            ["electric-handle", "electric-offset"].map(|it| start.headers()[it].to_str().unwrap());
+        (0..50).for_each(|part| _ = rig.world.commit((0..100).map(|id| put(TASKS, 100 * part + id, 7, 0))));
+        frames_during(&mut channel, &rig.world, 3).await;
+        let frame = json!({ "type": "add", "id": 1, "url": url, "handle": handle, "offset": offset });
+        channel.to_node.unbounded_send(frame.to_string()).unwrap();
+        while !channel.from_node.next().await.unwrap().contains("changes") {}
+        sleep(MOMENT).await;
+        rig.set(wires);
+        rig.world.commit([put(TASKS, 9000, 1, 0)]);
+        let all = frames_during(&mut channel, &rig.world, 2).await;
+        let count =
+            |kind: &str, id: u32| all.iter().filter(|it| it["type"] == kind && it["id"] == id).count();
+        assert!(count("changes", 0) == 1 && all.iter().all(|it| it["type"] != "closed"));
+        assert_eq!(count("ended", 1) + all.iter().filter(|it| it["joined"][0]["id"] == 1).count(), 1);
+        ended += count("ended", 1);
+    }
+    assert_eq!(ended, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_that_waits_to_be_taken_over_is_not_silent_for_longer_than_promised() {
+    for wires in [[Wire::Cut, Wire::Held], [Wire::Held, Wire::Cut]] {
+        let rig = Rig::new().await;
+        let (mut channel, heartbeat) = (open_channel(&rig, 0).await, http_config().channel_heartbeat);
+        frames_during(&mut channel, &rig.world, 3).await;
+        channel.from_node.next().await;
+        let fail = async {
+            sleep(heartbeat / 2).await;
+            rig.set(wires);
+        };
+        let (frame, ()) = tokio::join!(timeout(heartbeat * 3 / 2, channel.from_node.next()), fail);
+        assert!(frame.unwrap().is_some());
+    }
 }
