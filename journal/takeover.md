@@ -52,4 +52,12 @@ The thresholds are guesses, and only tests with a paused clock have tried them.
 
 A worker cost 0.155 core at 6,250 commits a second, whatever it served. A cold start fills every worker, so `a417de2c` started 37 for the standard mix, which two can carry. Now all must have been half busy for 2 s before the second starts, and three times as long before each further one, up to a minute. A plain average over 10 s, in `25ac564a`, still started one every 7 s.
 
-Narrowed queries now count beside subscriptions, since the log may be quiet while the users are placed. `n` workers are full at `10,000 n²`.
+Narrowed queries now count beside subscriptions, since the log may be quiet while the users are placed. So do those that a standby stands for. Otherwise a node that has just been added, and has only standbys, would put all its users on two workers. `n` workers are full at `4,000 n²`.
+
+That number is set by the takeover, and not by the steady load. At a quarter of screens, 28 workers took a kill in 2.7 s. With 16, and before a query was planned only once, it took 22 s, since the survivor's eight were then full. Few workers were the wrong guess.
+
+## What else a kill costs
+
+- **A channel with a joining shape was closed.** The client had a page or a part of a catch-up, which no other worker can go on from. With thousands of openings a second, some channel always has. Now only the joining shapes end, with a 503, and the client adds them again. A channel that has a part of a member's transaction is still closed.
+- **Waiting channels fell silent.** The edge began to count the silence anew at the handover, so a client could hear nothing for 9 s, and gave up at 6.
+- **Nearly every channel looked urgent.** An idle channel's mark is up to 4 s old, and its scope has changes since then that no query wanted. The standby now looks for changes after the position in the lost node's last report but one. That only orders the work, and the channel still goes on from its mark.

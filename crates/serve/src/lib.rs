@@ -93,4 +93,4 @@ pub use snapshot::Snapshot;
 pub use subscription::Subscription;
 pub use sv_engine::{Candidate, Encoding, Event, Identity, LATEST, Operation, Pace, Relation, Tuning};
 pub use tail::Chunk;
-pub use workers::{Arrivals, Invitation};
+pub use workers::{Arrivals, Expected, Invitation};

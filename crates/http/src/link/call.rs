@@ -82,6 +82,7 @@ impl Call {
         self.standby = link.map(|link| link.attach(self.current.0.hash));
         let role = || Role::Standby { of: Arc::downgrade(&self.current.0), queries, offer: None };
         self.standby.iter().for_each(|it| it.0.set_role(role()));
+        self.standby.iter().filter(|_| queries > 1).for_each(|it| it.send(Order::Expect(queries)));
         self.current.0.set_role(Role::Lasting(self.standby.as_ref().map(|it| it.0.clone())));
     }
 

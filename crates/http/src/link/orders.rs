@@ -46,6 +46,8 @@ pub enum Order {
     /// Has a standby keep a shape live.
     Keep(Key, Box<Shape>),
     Forget(Key),
+    /// Tells a standby how many queries it stands by for.
+    Expect(usize),
     /// Asks a standby to say when it can take over. `None` withdraws that.
     Offer(Option<Offer>),
     /// Begins a request of Electric's protocol.

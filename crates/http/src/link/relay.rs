@@ -192,7 +192,12 @@ fn adopt(order: &mut Order, delay: Duration) {
         }
         Order::Open(start) => start.entries.iter_mut().for_each(|it| adopt_warrant(&mut it.warrant)),
         Order::Add(entry) => adopt_warrant(&mut entry.warrant),
-        Order::Forget(_) | Order::Offer(_) | Order::Drain | Order::Remove(_) | Order::End(..) => {}
+        Order::Forget(_)
+        | Order::Expect(_)
+        | Order::Offer(_)
+        | Order::Drain
+        | Order::Remove(_)
+        | Order::End(..) => {}
     }
 }
 

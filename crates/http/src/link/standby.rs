@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::select_all;
 use sv_model::Position;
-use sv_serve::{Invitation, KeptShape, Refusal, Serve, Subscription};
+use sv_serve::{Expected, Invitation, KeptShape, Refusal, Serve, Subscription};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::line::Line;
@@ -32,6 +32,7 @@ const HYDRATION_COST: usize = 8;
 #[derive(Default)]
 pub struct Standby {
     shapes: Vec<Kept>,
+    _expected: Option<Expected>,
     offer: Option<Offer>,
     invitation: Option<Invitation>,
 }
@@ -62,6 +63,7 @@ impl Standby {
                     self.shapes.push(Kept { key, shape, subscription: None, failures: 0, next_attempt });
                 }
                 Order::Forget(key) => self.shapes.retain(|it| it.key != key),
+                Order::Expect(queries) => self._expected = Some(serve.arrivals().expect(queries)),
                 Order::Offer(offer) => self.offer = offer,
                 // The client has asked for something. That is in its record, and so will be in the order to begin.
                 _ => self.offer.take().into_iter().for_each(|_| line.signal(Signal::Ready)),

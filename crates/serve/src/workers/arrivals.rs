@@ -13,6 +13,8 @@
 //! dropped leaves its queue. See `journal/takeover.md`.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,6 +40,16 @@ pub struct Arrivals {
     spare: Queue,
     /// How long the last turn was waited for.
     last_wait: Mutex<Duration>,
+    expected: Arc<AtomicUsize>,
+}
+
+/// So many queries count towards their worker's load until this is dropped.
+pub struct Expected(Arc<AtomicUsize>, usize);
+
+impl Drop for Expected {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
 }
 
 /// It keeps others waiting until it is dropped.
@@ -65,6 +77,7 @@ impl Arrivals {
             invited: Queue::new(INVITED),
             spare: Queue::new(SPARE),
             last_wait: Mutex::default(),
+            expected: Arc::default(),
         }
     }
 
@@ -85,6 +98,16 @@ impl Arrivals {
             let _invitation = self.invite_when_idle(OPENING).await;
             self.take_turn(OPENING).await;
         }
+    }
+
+    /// For queries that may come all at once. Their users are placed before that, and the workers must have room then.
+    pub fn expect(&self, queries: usize) -> Expected {
+        self.expected.fetch_add(queries, Relaxed);
+        Expected(self.expected.clone(), queries)
+    }
+
+    pub(super) fn expected(&self) -> usize {
+        self.expected.load(Relaxed)
     }
 
     pub(crate) fn queue_time(&self) -> Duration {

@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-pub use self::arrivals::{Arrivals, Invitation};
+pub use self::arrivals::{Arrivals, Expected, Invitation};
 use self::elsewhere::Elsewhere;
 pub(crate) use self::placement::Seat;
 use self::placement::{Load, Placement};
@@ -167,7 +167,8 @@ impl Workers {
                 let (node, usage) = (&worker.host.node, worker.host.node.usage());
                 let load = Load {
                     // Each narrowed query refers to the host.
-                    queries: usage[Part::Subscriptions] + Arc::strong_count(&worker.host) - 1,
+                    queries: usage[Part::Subscriptions] + Arc::strong_count(&worker.host) - 1
+                        + worker.arrivals.expected(),
                     busy: *share,
                     view_bytes: usage[Part::Views],
                     lacks_room: node.lacked_room.lock().is_some_and(|then| then.elapsed() < SHORTAGE),

@@ -20,7 +20,7 @@ const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)
 /// How much a worker has to do.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
-    /// Its subscriptions, and the narrowed queries that it derives from them.
+    /// Its subscriptions, the narrowed queries that it derives from them, and those that it may have to take over.
     pub queries: usize,
     /// The share of its recent time for which its thread was at work.
     pub busy: f64,

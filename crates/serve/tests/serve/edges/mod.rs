@@ -100,9 +100,13 @@ impl Rig {
     }
 
     async fn with_spares(has_spares: bool) -> Rig {
+        Rig::with(has_spares, Config::default).await
+    }
+
+    async fn with(has_spares: bool, config: fn() -> Config) -> Rig {
         let world = kestrel();
         world.commit((0..USERS).map(|user| put(MEMBERS, user, 1, user)).chain([put(TEAM_PROJECTS, 1, 1, 1)]));
-        let serves = [world.serve(Config::default()).await, world.serve(Config::default()).await];
+        let serves = [world.serve(config()).await, world.serve(config()).await];
         let workers = serves.clone().map(|serve| Workers::start(serve, &http_config()));
         let relays = Mutex::new(workers.clone().map(Relay::start));
         let (wires, sent_bytes, received_bytes, links) = Default::default();
