@@ -312,14 +312,11 @@ impl Session {
 
     /// Sends what a shape's framer has. Its latest message stays back until the transaction is known to be over.
     fn send_messages(&mut self, id: ShapeId, is_at_checkpoint: bool) {
-        let (has_joined, is_resumed) =
-            self.channel.shape_mut(id).map_or((false, false), |it| (it.has_joined, it.is_resumed));
-        let is_over = is_at_checkpoint && has_joined;
+        let is_over = is_at_checkpoint && self.channel.shape_mut(id).is_some_and(|member| member.has_joined);
         let mut finished = is_over.then(|| self.framers.remove(&id)).flatten();
         finished.iter_mut().for_each(|framer| framer.end_transaction());
         if let Some(messages) = finished.as_mut().or(self.framers.get_mut(&id)).and_then(|it| it.take_array())
         {
-            self.output.has_member_aside |= has_joined || is_resumed;
             self.output.send_aside(id, NodeFrame::Changes(id, messages));
         }
     }
@@ -329,6 +326,8 @@ impl Session {
         let joined = checkpoint.iter().flat_map(|it| &it.joined).map(|(id, _)| (*id, true));
         for (id, has_joined) in changes.iter().map(|it| (it.id, false)).chain(joined) {
             let Some(member) = self.channel.shape_mut(id) else { continue };
+            // One that joins now is no member to the client until it has had the checkpoint.
+            self.output.has_member_aside |= member.has_joined || member.is_resumed;
             member.has_joined |= has_joined;
             if let Some(page) = member.first_page.take() {
                 self.output.send_aside(id, page.take());

@@ -179,7 +179,7 @@ async fn a_shape_that_is_catching_up_when_its_node_is_lost_ends_and_the_channel_
         let start = rig.door.get(&format!("{url}&offset=now"), "identity").await;
         let [handle, offset] =
             ["electric-handle", "electric-offset"].map(|it| start.headers()[it].to_str().unwrap());
-        (0..50).for_each(|part| _ = rig.world.commit((0..100).map(|id| put(TASKS, 100 * part + id, 7, 0))));
+        rig.world.commit_each((0..3000).map(|id| put(TASKS, id, 7, 0)));
         frames_during(&mut channel, &rig.world, 3).await;
         let frame = json!({ "type": "add", "id": 1, "url": url, "handle": handle, "offset": offset });
         channel.to_node.unbounded_send(frame.to_string()).unwrap();
@@ -190,7 +190,7 @@ async fn a_shape_that_is_catching_up_when_its_node_is_lost_ends_and_the_channel_
         let all = frames_during(&mut channel, &rig.world, 2).await;
         let count =
             |kind: &str, id: u32| all.iter().filter(|it| it["type"] == kind && it["id"] == id).count();
-        assert!(count("changes", 0) == 1 && all.iter().all(|it| it["type"] != "closed"));
+        assert!(count("changes", 0) == 1 && all.iter().all(|it| it["type"] != "closed"),);
         assert_eq!(count("ended", 1) + all.iter().filter(|it| it["joined"][0]["id"] == 1).count(), 1);
         ended += count("ended", 1);
     }
