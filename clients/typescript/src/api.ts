@@ -12,8 +12,13 @@ export type Row = Readonly<Record<string, unknown>>
  * - `live`: `rows` is the result at the client's position, and changes are arriving.
  * - `behind`: `rows` is the result at the client's position, but that may be old, as when the client is offline.
  * - `error`: the query was refused, and `rows` is empty.
+ *
+ * Only a query that is `local` has these, in place of `loading`. Their rows are not exact, and may disagree with other queries'.
+ *
+ * - `cached`: `rows` are those that the query had when it was last open.
+ * - `partial`: `rows` are those of other queries that belong in this one. Any number may be missing.
  */
-export type Status = "loading" | "live" | "behind" | "error"
+export type Status = "loading" | "live" | "behind" | "error" | "cached" | "partial"
 
 /** A client is `idle` while it has no query that could load, and `connecting` until one has. Then it is as its queries are. */
 export type ClientStatus = "idle" | "connecting" | "live" | "behind" | "closed"
@@ -63,6 +68,8 @@ export interface QueryOptions {
   raw?: boolean
   /** Replaces the client's `patience` for this query, and can be `Infinity`. Among equal queries the largest counts. */
   patience?: number
+  /** Shows rows from the device until the engine's have come, as `cached` or `partial`. The client needs `createCache`. */
+  local?: boolean
 }
 
 /** Which rows a query has. With a named shape, it chooses among that shape's rows. */

@@ -59,9 +59,12 @@ export class LiveClient implements Client {
 
   constructor(options: ClientOptions) {
     this.#options = options
-    this.#network = new Network(options, this.#core, this.#dispatch, this.#report, (user, age) =>
-      this.#ownership.identify(user, age),
-    )
+    this.#network = new Network(options, this.#core, {
+      dispatch: this.#dispatch,
+      report: this.#report,
+      identify: (user, age) => this.#ownership.identify(user, age),
+      recall: (key) => this.#host.cache?.recall(key),
+    })
     this.#host = {
       core: this.#core,
       results: new Results(this.#core.state, options.parsers ?? {}),
@@ -82,17 +85,20 @@ export class LiveClient implements Client {
   query<T>(definition: string | ProxiedQuery | TableQuery, options?: NamedQuery): Query<T> {
     if (this.#closed.signal.aborted) throw new Error("the client has been closed")
     const key = keyOf(definition, options)
-    const { raw = this.#options.raw ?? false, patience = this.#patience } =
-      typeof definition === "string" ? (options ?? {}) : definition
-    return this.#open(key, raw, patience) as Query as Query<T>
+    const {
+      raw = this.#options.raw ?? false,
+      patience = this.#patience,
+      local,
+    } = typeof definition === "string" ? (options ?? {}) : definition
+    return this.#open(key, raw, patience, local) as Query as Query<T>
   }
 
-  #open(key: QueryKey, raw: boolean, patience: number): LiveQuery {
+  #open(key: QueryKey, raw: boolean, patience: number, isLocal?: boolean): LiveQuery {
     this.#device?.opening(key)
     const use = this.#uses.get(key) ?? { count: 0 }
     clearTimeout(use.closing)
     this.#uses.set(key, { count: use.count + 1 })
-    const query = new LiveQuery(this.#host, key, raw, patience)
+    const query = new LiveQuery(this.#host, key, raw, patience, isLocal)
     this.#queries.add(query)
     this.#setHold(this.#held)
     this.#dispatch({ type: "open", query: key })
@@ -175,6 +181,7 @@ export class LiveClient implements Client {
   async saved(): Promise<void> {
     await this.#restored
     await (this.#device?.saved() ?? this.#saver?.flush())
+    if (this.#host.cache) await this.#host.cache.saved()
   }
 
   async close({ erase = false } = {}): Promise<void> {
@@ -210,6 +217,7 @@ export class LiveClient implements Client {
       dispatch: this.#dispatch,
       report: this.#report,
       open: () => this.#patiences(),
+      session: () => this.#device?.session,
       refresh: () => this.#refresh(),
     }
   }
@@ -272,6 +280,7 @@ export class LiveClient implements Client {
     }
     // A listener has closed the query and opened it again, and the new one may have been seen to be ready.
     if (event.type === "close" && this.#uses.has(event.query)) return
+    if (event.type === "close") this.#guard(() => this.#host.cache?.closing(event.query))
     if (event.type === "restore" && !event.isDisowned) this.#ownership.adopt(event.saved)
     const effects = this.#core.step(event, this.#ownership.label)
     if (event.type === "restore") {
@@ -327,6 +336,7 @@ export class LiveClient implements Client {
   }
 
   #notify() {
+    this.#guard(() => this.#host.cache?.published())
     this.#call(this.#host.listeners, undefined)
     for (const query of this.#queries) this.#guard(() => query.notify())
     this.#host.overlay?.notify()

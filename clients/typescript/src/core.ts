@@ -13,7 +13,7 @@ import { Groups, moreSpare } from "./aggregates.js"
 import { QueryError, type Status } from "./api.js"
 import type { Comparison } from "./comparison.js"
 import type { Column, Delta, Label, QueryKey, Relation, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
-import { copyOf, seedOf } from "./growth.js"
+import { copyOf, seedOf, startOf } from "./growth.js"
 import { isPersonal, isProxied } from "./keys.js"
 import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
 import { describe, isTransient, MAX_CUTS, MAX_DENIALS, MAX_SHAPES, refusesOffset } from "./protocol.js"
@@ -58,6 +58,8 @@ export type Event =
   /** The app says that its user may have changed. */
   | { type: "refresh" }
   | { type: "page"; id: number; page: Page }
+  /** In place of a first page: the query as it was when it was last closed. */
+  | { type: "kept"; id: number; state: State }
   /** What a request got in place of a page. The status is 503 if there was no response. */
   | ({ type: "refused" } & Refusal)
   /** The proxy will give no new ticket. */
@@ -158,6 +160,8 @@ interface QueryRecord {
   spare?: number
   /** The network keeps it here during a refetch, since it outlasts the rows that were shown and any lives that fail. */
   comparison?: Comparison
+  /** Whether the network has looked for a kept copy. One that could not resume must not be tried again. */
+  wasSought?: boolean
 }
 
 /** How often in a row the whole channel resumes for the sake of one member, before the others go on without it. */
@@ -206,7 +210,7 @@ export class Core {
   }
 
   /** A tab that follows notes in them why the tab that leads has no result. */
-  get queries(): ReadonlyMap<QueryKey, Pick<QueryRecord, "error" | "refusals" | "comparison">> {
+  get queries(): ReadonlyMap<QueryKey, Pick<QueryRecord, "error" | "refusals" | "comparison" | "wasSought">> {
     return this.#queries
   }
 
@@ -234,6 +238,7 @@ export class Core {
     else if (event.type === "refresh") this.#refresh()
     else if (event.type === "heartbeat") this.#isCurrent = false
     else if (event.type === "page" && life) this.#takePage(life, event.page)
+    else if (event.type === "kept" && life) this.#resumeKept(life.query, event.state)
     else if (event.type === "changes" && life) this.#keepAside(life, event.messages)
     else if (event.type === "checkpoint") this.#accept(event)
     else if ((event.type === "refused" || event.type === "ended") && life) this.#takeRefusal(life, event)
@@ -307,8 +312,13 @@ export class Core {
     const query = { key, failures: 0 }
     this.#queries.set(key, query)
     const seed = seedOf(key, this.state)
-    const parts = seed?.parts.map((part) => ({ ...part, order: orderOf(part.edits.values().next().value?.sortKey) }))
-    this.#begin(query, seed && { ...seed, parts })
+    this.#begin(query, seed && { ...seed, parts: seed.parts.map(withOrder) })
+  }
+
+  /** It catches up by itself, and is shown only when it has joined. */
+  #resumeKept(query: QueryRecord, state: State) {
+    const { parts, ...start } = startOf(query.key, state)
+    this.#begin(query, { ...start, parts: parts.map(withOrder), groups: Groups.restored(query.key, state) })
   }
 
   #close(key: QueryKey) {
@@ -646,6 +656,8 @@ const isDenial = (status: number | undefined) => status === 401 || status === 40
 const isVerdict = ({ status, headers }: Refusal) => isDenial(status) && !("retry-after" in headers)
 
 const orderOf = (sortKey: string | undefined) => (sortKey ? sortKey.slice(0, sortKey.indexOf(".") + 1) : undefined)
+
+const withOrder = (part: Part): Part => ({ ...part, order: orderOf(part.edits.values().next().value?.sortKey) })
 
 function entryOf(life: Life): Entry {
   return {

@@ -16,16 +16,22 @@ export interface Seed {
 }
 
 /** Copies the largest published window that differs from this one only by a smaller limit. */
-export function seedOf(key: QueryKey, { results, rows, resume }: State): Seed | undefined {
+export function seedOf(key: QueryKey, state: State): Seed | undefined {
+  const { results, resume } = state
   const limit = limitOf(key)
   if (!limit || resume.cursor === undefined) return
   const limits = [...results.keys()].filter((other) => withLimit(other, limit) === key).map((other) => limitOf(other)!)
   const growsFrom = Math.max(0, ...limits.filter((other) => other < limit))
-  const smaller = results.get(withLimit(key, growsFrom))
-  if (!smaller) return
-  const { handle, relations } = smaller.saved
-  const parts = resultKeys(withLimit(key, growsFrom), smaller.saved).map((part) => copyOf(results.get(part)!, rows))
-  return { growsFrom, handle, offset: `${resume.cursor}_${resume.cursorCheck ?? 0}`, relations, parts }
+  const smaller = withLimit(key, growsFrom)
+  return results.has(smaller) ? { growsFrom, ...startOf(smaller, state) } : undefined
+}
+
+/** A copy of one of a state's queries, and the place from which it goes on. */
+export function startOf(key: QueryKey, { results, rows, resume }: State): Omit<Seed, "growsFrom"> {
+  const { saved } = results.get(key)!
+  const { handle, relations } = saved
+  const parts = resultKeys(key, saved).map((part) => copyOf(results.get(part)!, rows))
+  return { handle, offset: `${resume.cursor}_${resume.cursorCheck ?? 0}`, relations, parts }
 }
 
 export function copyOf({ members, saved: { columns } }: Result, rows: State["rows"]): Seed["parts"][number] {

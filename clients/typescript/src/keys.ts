@@ -110,7 +110,7 @@ function included(include: Include = {}): object | undefined {
 }
 
 /** An option that was ignored, such as a misspelt `where`, would give other rows than the app meant. */
-function allowOnly(options: object, kind: string, names: string[], common = ["raw", "patience"]) {
+function allowOnly(options: object, kind: string, names: string[], common = ["raw", "local", "patience"]) {
   const all = [...names, ...common]
   for (const [name, value] of Object.entries(options)) {
     if (value !== undefined && !all.includes(name)) {

@@ -8,6 +8,7 @@ import { isPersonal, isProxied, urlOf, withParameters } from "./keys.js"
 import { kindOf, suitsChannel } from "./openings.js"
 import { type Answer, type Asker, ask, type Fetch, refusal } from "./pages.js"
 import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
+import type { QueryCache } from "./query.js"
 import { Reachability } from "./reachability.js"
 import { backOff, sleep, type Timer } from "./timing.js"
 import { Token } from "./token.js"
@@ -34,6 +35,13 @@ interface Requests extends Asker {
   timer?: Timer
 }
 
+interface NetworkHost {
+  dispatch(event: Event): void
+  report(error: unknown): void
+  identify(user?: string, age?: number): void
+  recall: QueryCache["recall"]
+}
+
 export class Network {
   declare readonly token: Token
   declare readonly reachability: Reachability
@@ -42,6 +50,7 @@ export class Network {
   readonly #fetch: Fetch
   readonly #core: Core
   readonly #dispatch: (event: Event) => void
+  readonly #recall: NetworkHost["recall"]
   readonly #connection: Connection
   readonly #lives = new Map<number, Requests>()
   /** The kinds of query whose first syncs were too large for the channel. */
@@ -57,13 +66,7 @@ export class Network {
   /** Whether such a link has brought a checkpoint. The core may publish an earlier link's long after that has ended. */
   isConfirmed = true
 
-  constructor(
-    options: ClientOptions,
-    core: Core,
-    dispatch: (event: Event) => void,
-    report: (error: unknown) => void,
-    identify: (user?: string, age?: number) => void,
-  ) {
+  constructor(options: ClientOptions, core: Core, { dispatch, report, identify, recall }: NetworkHost) {
     const { transport } = options
     const WebSocket = (options.WebSocket ?? globalThis.WebSocket) as typeof globalThis.WebSocket | undefined
     if (transport === "websocket" && !WebSocket) throw new TypeError("this runtime has no WebSocket: pass one")
@@ -78,6 +81,7 @@ export class Network {
     )
     this.#core = core
     this.#dispatch = dispatch
+    this.#recall = recall
     this.token = new Token(options.token, {
       user: identify,
       changed: (token) => this.#sendToken(token),
@@ -227,6 +231,12 @@ export class Network {
     const { query } = entry
     const compare = this.#options.compare ?? this.#options.store?.compare
     const record = offset === "-1" ? this.#core.queries.get(query) : undefined
+    if (record && !record.wasSought) {
+      record.wasSought = true
+      const recalling = !this.#core.state.results.has(query) && this.#recall(query)
+      const state = recalling && (await recalling)
+      if (state) return this.#dispatch({ type: "kept", id: entry.id, state })
+    }
     if (record) record.comparison ??= compare?.(query, this.#core.state)
     const comparison = record?.comparison
     if (failures || refusals)

@@ -89,7 +89,7 @@ export class Ownership {
 
   published({ isCheckpoint }: Publication) {
     const { network, dispatch } = this.#client
-    this.#watchLater()
+    this.watch()
     if (!this.isInDoubt || !isCheckpoint || !network.isConfirmed) return
     this.#endDoubt()
     dispatch({ type: "user" })
@@ -121,11 +121,13 @@ export class Ownership {
     this.#deadline = undefined
   }
 
-  #watchLater() {
-    if (this.#isClosed || this.#client.core.state.results.size === 0) return
+  /** Looks for another user from now on, for as long as any rows may be shown. */
+  watch() {
+    const { core, host } = this.#client
+    if (this.#isClosed || (core.state.results.size === 0 && !host.cache?.isInUse)) return
     this.#watch ??= setTimeout(() => {
       this.#watch = undefined
-      this.#watchLater()
+      this.watch()
       this.identify()
       this.#client.token.checkUser(WATCH_INTERVAL)
     }, WATCH_INTERVAL)

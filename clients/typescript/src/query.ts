@@ -1,6 +1,6 @@
 // One use of a query by the app. It reads the core's state, and decides nothing.
 
-import type { Query, Row, Snapshot } from "./api.js"
+import type { Query, Row, Snapshot, Status } from "./api.js"
 import type { Core } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
@@ -25,6 +25,8 @@ export interface Overlay {
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
   /** Lays over a state that never changes the writes that it is known to lack, even once they are confirmed. */
   over(state: State, results: Results): Guesses
+  /** Lays all the pending guesses over a state that is not exact. */
+  guessedOn(state: State, results: Results): Overlay["rowsOf"]
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void
   /** The user may have changed, which is known when the app's `token` has answered. */
@@ -34,8 +36,26 @@ export interface Overlay {
   close(erase: boolean): Promise<void>
 }
 
+export type LocalRows = Pick<Snapshot, "rows" | "keys"> & { status: "cached" | "partial" }
+
+/** What `createCache` adds to a client. It too is only a type. */
+export interface QueryCache {
+  /** Whether some query may be showing its rows. */
+  readonly isInUse: boolean
+  /** Rows for a query that has none from the engine. The result is the same object for as long as they are. */
+  answer(key: QueryKey, isRaw: boolean): LocalRows | undefined
+  /** The query's last use has ended, and the core has yet to hear of that. */
+  closing(key: QueryKey): void
+  /** The state from which a query can resume. It returns no promise if there is known to be none. */
+  recall(key: QueryKey): Promise<State | undefined> | undefined
+  /** It is called before any listener is. */
+  published(): void
+  saved(): Promise<void>
+}
+
 export interface Host {
   overlay?: Overlay
+  cache?: QueryCache
   core: Core
   results: Results
   /** For React. They are called whenever those of any query might be. */
@@ -59,6 +79,7 @@ export class LiveQuery implements Query {
   declare readonly patience: number
   readonly #host: Host
   readonly #isRaw: boolean
+  readonly #isLocal: boolean
   readonly #listeners = new Set<(snapshot: Snapshot) => void>()
   #snapshot?: Snapshot
   /** Its own rows, and then those of each relation. */
@@ -72,11 +93,12 @@ export class LiveQuery implements Query {
   /** Why an equal query had failed. Opening this one tries again, but in a listener only once that has returned. */
   readonly #formerError?: Error
 
-  constructor(host: Host, key: QueryKey, isRaw: boolean, patience: number) {
+  constructor(host: Host, key: QueryKey, isRaw: boolean, patience: number, isLocal = false) {
     this.patience = patience
     this.#key = key
     this.#host = host
     this.#isRaw = isRaw
+    this.#isLocal = isLocal
     if (host.core.status(key) === "error") this.#formerError = host.core.error(key)
     this.#told = this.#summary()
   }
@@ -113,7 +135,16 @@ export class LiveQuery implements Query {
     }
   }
 
-  get status() {
+  get status(): Status {
+    return this.#local?.status ?? this.#exactStatus
+  }
+
+  get #local(): LocalRows | undefined {
+    const isWanted = this.#isLocal && !this.#closed && this.#host.core.status(this.key) === "loading"
+    return isWanted ? this.#host.cache?.answer(this.key, this.#isRaw) : undefined
+  }
+
+  get #exactStatus(): Status {
     const status = this.#closed?.status ?? this.#host.core.status(this.key)
     return (status === "error" ? !this.error : this.#host.overlay?.isLoading) ? "loading" : status
   }
@@ -135,14 +166,14 @@ export class LiveQuery implements Query {
     if (this.#closed) return this.#closed
     const { status, error } = this
     const known = this.#snapshot
-    const { rows, keys } = this.#read(status === "loading" ? [] : this.#results())
+    const { rows, keys } = this.#local ?? this.#read(status === "loading" ? [] : this.#results())
     if (known?.rows === rows && known.status === status && known.error === error) return known
     this.#snapshot = { status, rows, keys, error }
     return this.#snapshot
   }
 
   get ready(): Promise<void> {
-    const { status } = this
+    const status = this.#exactStatus
     const outcome = status === "behind" ? "live" : status
     // A settled promise is kept for as long as the status agrees with it.
     if (!this.#waiting || (this.#waiting.outcome ?? outcome) !== outcome) {
@@ -197,7 +228,7 @@ export class LiveQuery implements Query {
 
   #summary(): unknown[] {
     const revision = Math.max(0, ...this.#results().map(([, result]) => result.revision))
-    return [this.status, this.error, revision, this.#host.overlay?.revision]
+    return [this.status, this.error, revision, this.#host.overlay?.revision, this.#local]
   }
 
   /** Its own result and those of its relations, if they are known. */
@@ -222,7 +253,7 @@ export class LiveQuery implements Query {
   }
 
   #settle() {
-    const { status } = this
+    const status = this.#exactStatus
     const waiting = this.#waiting
     if (!waiting || status === "loading") return
     waiting.outcome ??= status === "error" ? "error" : "live"

@@ -7,7 +7,7 @@ import type { Network } from "../network.js"
 import type { Ownership } from "../ownership.js"
 import type { Host } from "../query.js"
 import type { Token } from "../token.js"
-import type { Device } from "./session.js"
+import type { Device, Session } from "./session.js"
 
 export type Publication = Extract<Effect, { type: "publish" }>
 
@@ -31,11 +31,14 @@ export interface ClientParts {
   report(error: unknown): void
   /** The queries that are open, each with its patience. */
   open(): Map<QueryKey, number>
+  /** That of the user whose rows the device's store has for this client, if it has such a store and knows its user. */
+  session(): Session | undefined
   /** The client's `refresh`, without telling other tabs. */
   refresh(): Promise<void>
 }
 
 export interface Attachment {
+  readonly session: Session | undefined
   /** The app is about to open a query. It throws if the query's rows could reach another user. */
   opening(key: QueryKey): void
   /** The set of open queries has changed. */

@@ -96,6 +96,10 @@ class Keeper implements Attachment {
     })
   }
 
+  get session(): Session | undefined {
+    return this.#session
+  }
+
   opening(key: QueryKey) {
     const { user } = this.client.options
     if (!user && isProxied(key)) throw new TypeError(NEEDS_USER)

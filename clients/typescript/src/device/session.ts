@@ -13,6 +13,9 @@ import { Writer } from "./writer.js"
 /** Only the owners that begin with this hold copies, which can be downloaded again. No others are ever erased. */
 export const ROWS = "rows "
 
+/** The owner of a query that is kept after its close is that of the user's other rows, this, and a name of its own. */
+export const KEPT = "\nkept "
+
 export interface Device {
   readonly records: Records
   readonly maxSize: number
@@ -64,6 +67,20 @@ export class Session {
     return this.#isErased
   }
 
+  /** Whether this is the client that may write the owner's records. */
+  get isWriting(): boolean {
+    return this.#writer !== undefined && !this.#isErased
+  }
+
+  get records(): Records {
+    return this.device.records
+  }
+
+  /** A write of a kept query is under way. It never rejects. */
+  awaitBeforeErasing(writing: Promise<unknown>) {
+    this.#stopped = Promise.all([this.#stopped, writing]).then(() => {})
+  }
+
   /** Resumes from the rows that the client has, or else from the store. */
   lead(): Promise<void> {
     this.#leading ??= this.#lead()
@@ -96,7 +113,12 @@ export class Session {
   async erase() {
     this.#isErased = true
     await Promise.all([this.#stopped, this.#writer?.stop()])
-    await erase(this.device.records, this.owner)
+    const { records } = this.device
+    const eraseKept = async () => {
+      const kept = (await records.owners()).filter((owner) => owner.startsWith(this.owner + KEPT))
+      await all(kept.map((owner) => erase(records, owner)))
+    }
+    await all([erase(records, this.owner), eraseKept()])
   }
 
   /** The user has signed in again, so a session that was erased saves once more. */
@@ -148,6 +170,9 @@ export class Session {
   }
 }
 
+/** Lets all of them end before it rejects. */
+const all = (promises: Promise<unknown>[]) => Promise.allSettled(promises).then(() => Promise.all(promises))
+
 /**
  * Erases the rows of all users who have no tab open, but for `kept`. They may have signed out by a redirect. Those that a
  * token of `signedOut` has fetched go although they have a tab, which may be frozen. It tries them all before it rejects.
@@ -155,13 +180,14 @@ export class Session {
 export async function sweep({ records, tabs }: Device, kept?: string, signedOut?: string) {
   const owners = await records.owners()
   const present = (await tabs?.owners()) ?? []
-  const userOf = async (owner: string) => new Ledger(owner, 0).read(await records.read(owner))?.resume.user
+  const baseOf = (owner: string) => owner.split(KEPT)[0]!
+  const userOf = async (owner: string) => new Ledger(baseOf(owner), 0).read(await records.read(owner))?.resume.user
   const remove = async (owner: string) => {
-    if (!present.includes(owner) || (signedOut && (await userOf(owner)) === signedOut))
+    if (!present.includes(baseOf(owner)) || (signedOut && (await userOf(owner)) === signedOut))
       await records.write(owner, new Map())
   }
   const errors: unknown[] = []
   for (const owner of owners)
-    if (owner.startsWith(ROWS) && owner !== kept) await remove(owner).catch((error) => errors.push(error))
+    if (owner.startsWith(ROWS) && baseOf(owner) !== kept) await remove(owner).catch((error) => errors.push(error))
   if (errors.length > 0) throw errors[0]
 }

@@ -117,7 +117,7 @@ export class ServerPage {
 
   #release(key: string): undefined {
     const own = this.open.get(key)?.query
-    if (own && own.status !== "loading") this.#released.add(own)
+    if (own && !lacksRows(own)) this.#released.add(own)
     this.#held.delete(key)
   }
 
@@ -177,7 +177,7 @@ export class ServerPage {
         .map(([, { query }]) => query as LiveQuery)
       const time = Math.min(...awaited.map(({ patience }) => patience))
       // Offline, nothing is gained by giving up the wait for the writers.
-      const mayGiveUp = client.status === "live" || awaited.some(({ status }) => status === "loading")
+      const mayGiveUp = client.status === "live" || awaited.some(lacksRows)
       if (awaited.length === 0) [this.#isWhole, this.#patience] = [false, void clearTimeout(this.#patience)]
       else if (time <= MAX_TIME && mayGiveUp) this.#patience ??= setTimeout(this.#split, time)
     }
@@ -185,8 +185,8 @@ export class ServerPage {
   }
 
   /** Whether a query has no rows of its own, or a write would hide them. */
-  #isAwaited({ status }: Query): boolean {
-    return status === "loading" || (this.#isPatient && this.client.parts().host.overlay?.mayHideRows === true)
+  #isAwaited(query: Query): boolean {
+    return lacksRows(query) || (this.#isPatient && this.client.parts().host.overlay?.mayHideRows === true)
   }
 
   readonly #split = () => {
@@ -204,6 +204,9 @@ export class ServerPage {
     for (const listener of [...this.#listeners]) listener(undefined)
   }
 }
+
+/** The rows of a `local` query may be older than the page's. */
+const lacksRows = ({ status }: Query) => ["loading", "cached", "partial"].includes(status)
 
 /** Whether a result has the rows that it has on the page. */
 function isAsIn(page: Delta, { results, rows }: State, key: QueryKey): boolean {

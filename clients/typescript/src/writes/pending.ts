@@ -270,6 +270,11 @@ export class PendingWrites implements Writes, Overlay {
     }
   }
 
+  guessedOn(state: State, results: Results): Overlay["rowsOf"] {
+    const [placing, draft] = [new Placing(state, results), this.#replay(state, this.#guessed)]
+    return (key, isRaw, rows) => placing.rowsOf(key, isRaw, rows, draft)
+  }
+
   published(haveRowsChanged: boolean) {
     if (haveRowsChanged) [this.#recent, this.#basis] = [new WeakSet(), []]
     if (haveRowsChanged && this.#guessed.length > 0) this.#guessAgain()

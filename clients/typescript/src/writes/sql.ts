@@ -160,6 +160,10 @@ function comparisonOf([first = "", operator, ...rest]: string[], values: readonl
   if (operator === "is" && ["null", "not null"].includes(rest.join(" "))) {
     return (row) => (left(row) === undefined ? undefined : (left(row) === null) === (rest.length === 1))
   }
+  if (operator === "like" || operator === "ilike") {
+    const pattern = operandOf(rest, values)
+    return (row, columns) => isLike(left(row), pattern(row), operator === "ilike", columns.get(name!))
+  }
   if (operator === "in" && rest[0] === "(" && rest.at(-1) === ")" && !rest.includes("select")) {
     const items = split(listed, ",").map((item) => operandOf(item, values))
     return (row, columns) => some(items.map((item) => equals(left(row), item(row), columns.get(name!))))
@@ -177,6 +181,29 @@ function comparisonOf([first = "", operator, ...rest]: string[], values: readonl
     const order = compare(a, b, column)
     return order === undefined ? undefined : SIGNS.get(operator)!.includes(order)
   }
+}
+
+/** What the case of a letter beyond ASCII is depends on the collation. */
+function isLike(text: ReturnType<Operand>, pattern: ReturnType<Operand>, ignoresCase: boolean, column?: Column): Truth {
+  if (text === undefined || pattern === undefined || !column || column.isArray) return
+  if (!["text", "varchar"].includes(column.type) || !["C", "en", undefined].includes(column.collation)) return
+  if (text === null || pattern === null) return null
+  const isCased = (it: string) => it > "\x7f" && it.toLowerCase() !== it.toUpperCase()
+  const fold = (it: string) => (ignoresCase ? it.replace(/[A-Z]/g, (letter) => letter.toLowerCase()) : it)
+  const [characters, parts] = [[...fold(text)], fold(pattern).match(/\\?./gsu) ?? []]
+  if (parts.at(-1) === "\\") return
+  // The lengths of the text's beginnings that the pattern matches so far. A regular expression could take exponential time.
+  let ends = [0]
+  for (const part of parts) {
+    const [from] = ends
+    if (part === "%" && from !== undefined)
+      ends = Array.from({ length: characters.length + 1 - from }, (_, at) => from + at)
+    else
+      ends = ends.flatMap((at) =>
+        at < characters.length && [characters[at], "_", `\\${characters[at]}`].includes(part) ? at + 1 : [],
+      )
+  }
+  return ends.includes(characters.length) || (ignoresCase && [...(text + pattern)].some(isCased) ? undefined : false)
 }
 
 function operandOf([token = "", ...more]: string[], values: readonly string[]): Operand {

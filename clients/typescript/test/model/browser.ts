@@ -5,6 +5,7 @@ import assert from "node:assert/strict"
 import type { ResumeToken } from "../../src/delta.js"
 import { Ledger } from "../../src/device/format.js"
 import { WRITES } from "../../src/device/records.js"
+import { KEPT } from "../../src/device/session.js"
 import type { Client, ClientOptions, Query, Row } from "../../src/index.js"
 import { bundle, type Patch } from "./bundle.js"
 import { nameOf, queryOf } from "./database.js"
@@ -35,6 +36,7 @@ export class Browser {
   readonly tabs = new Set<Tab>()
   readonly records = new MemoryRecords()
   readonly channels = new Set<Channel>()
+  readonly judgedLocal = { cached: 0, partial: 0 }
   locks: LockRequest[] = []
   /** Tabs then learn of each other's writes only from the store, as two processes do. */
   losesNewsOfWrites = false
@@ -94,6 +96,18 @@ export class Browser {
     this.world.judged++
   }
 
+  /** Each row has been in the shape for this user, and a cached query has the rows that it had at some position. */
+  judgeLocal({ key, status, rows }: Query, user: string) {
+    const [{ database }, name] = [this.world, nameOf(key)]
+    const ever = (name: string) =>
+      Array.from({ length: database.head + 1 }, (_, position) => database.result({ name, user }, position))
+    const idsOf = (rows: readonly Row[]) => `${rows.map(({ id }) => id).sort()}`
+    if (status === "cached") assert(ever(name).map(idsOf).includes(idsOf(rows)), `${user}'s ${name} was never so`)
+    const own = new Set(ever(name.split(":")[0]!).flatMap((rows) => rows.map(({ id }) => id)))
+    for (const { id } of rows) assert(own.has(id as string), `${user} has never had row ${id} of ${name}`)
+    this.judgedLocal[status as "cached" | "partial"]++
+  }
+
   /** Fails if a closed client has left a lock or a channel. */
   async end() {
     const closed = Array.from(this.tabs, (tab) => tab.wake().client.close())
@@ -106,13 +120,13 @@ export class Browser {
   }
 
   #judgeSaved(owner: string) {
-    const [records, ledger] = [this.records.byOwner.get(owner), new Ledger(owner, Infinity)]
+    const [records, ledger] = [this.records.byOwner.get(owner), new Ledger(owner.split(KEPT)[0]!, Infinity)]
     if (!records || owner.startsWith(WRITES)) return
     const { changes, resume } = ledger.read(records)!
     assert(ledger.head, "a record is missing, or is left over")
     for (const [key, advance] of changes) {
       const edits = [...advance!.edits.values()].sort((a, b) => (a!.sortKey! < b!.sortKey! ? -1 : 1))
-      const user = owner.match(/ada|ben/)?.[0] ?? this.world.userIn(resume.user!)
+      const user = owner.split(KEPT)[0]!.match(/ada|ben/)?.[0] ?? this.world.userIn(resume.user!)
       this.compare(
         key,
         Array.from(edits, (edit) => edit!.text),
@@ -171,8 +185,9 @@ export class Tab {
     return this.#sockets.size > 0
   }
 
-  query(name: string): Query {
-    const query = this.client.query(...queryOf(name))
+  query(name: string, local?: boolean): Query {
+    const [shape, narrowing] = queryOf(name)
+    const query = this.client.query(shape, { ...narrowing, local })
     this.queries.add(query)
     query.subscribe(() => this.judge())
     return query
@@ -197,6 +212,11 @@ export class Tab {
       if (query.status === "loading" || query.status === "error") {
         assert(!this.#shown.delete(query) || query.status === "error", `${query.key} is loading again`)
         assert.deepEqual(query.rows, [])
+        continue
+      }
+      if (query.status === "cached" || query.status === "partial") {
+        assert(!this.#shown.has(query), `${query.key} has lost its exact rows`)
+        this.browser.judgeLocal(query, this.user!)
         continue
       }
       const isUndone = this.browser.world.database.witness(Number(this.#position)) !== this.#witness

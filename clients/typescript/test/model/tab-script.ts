@@ -5,6 +5,7 @@ import { tabsOf } from "../../src/device/tabs.js"
 import type { Records } from "../../src/device.js"
 import { type ClientOptions, createClient } from "../../src/index.js"
 
+export { createCache } from "../../src/cache.js"
 export { createWrites } from "../../src/writes.js"
 
 export const start = (options: ClientOptions, records: Records) =>

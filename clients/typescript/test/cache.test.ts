@@ -1,0 +1,342 @@
+// Closed queries that stay on the device, and queries that are answered there. SEED and SEEDS choose other runs.
+
+import assert from "node:assert/strict"
+import { test } from "node:test"
+import { type CacheOptions, createCache } from "../src/cache.js"
+import { KEPT } from "../src/device/session.js"
+import { deviceStore } from "../src/device.js"
+import type { ClientOptions, Narrowing, Query } from "../src/index.js"
+import { filterOf } from "../src/writes/sql.js"
+import { createWrites, type Tables } from "../src/writes.js"
+import { Browser, scriptWith, type Tab } from "./model/browser.js"
+import type { Patch } from "./model/bundle.js"
+import { MemoryRecords } from "./model/records.js"
+import { story } from "./model/story.js"
+import { tokenOf, World } from "./model/world.js"
+
+const seeds = Array.from({ length: Number(process.env.SEEDS ?? 12) }, (_, at) => Number(process.env.SEED ?? 0) + at)
+const NAMES = ["mine", "others", "mine:0:2", "mine:4:3", "others:2:2", "numbers", "least"]
+const keptIn = ({ byOwner }: MemoryRecords) => [...byOwner.keys()].filter((owner) => owner.includes(KEPT))
+
+/** Phones and tabs that keep queries, poll, pause, reload and change their user. */
+async function simulate(seed: number, script: string): Promise<Browser["judgedLocal"]> {
+  const world = new World(seed)
+  const [{ random, engine, clock }, browser] = [world, new Browser(world, script)]
+  const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
+  const inTab = (action: (tab: Tab) => unknown) => () => {
+    const tab = any([...browser.tabs].filter(({ isFrozen }) => !isFrozen))
+    return tab && action(tab)
+  }
+  function openTab(user = random(4) ? "ada" : "ben") {
+    if (browser.tabs.size >= 1 + (seed % 3)) any(browser.tabs)!.crash()
+    const transport = random(3) ? "websocket" : "poll"
+    const tab: Tab = browser.open(user, [], { transport, ...(seed % 2 ? { user: () => tab.user } : {}) })
+    tab.script.createCache(tab.client, { maxQueries: 5 })
+    tab.query("notes")
+    tab.query(any(NAMES)!, true)
+    return tab
+  }
+  function toggle(tab: Tab) {
+    const query = any([...tab.queries].slice(1))
+    if (query && random(3) < tab.queries.size - 1) tab.close(query)
+    else tab.query(any(NAMES)!, random(4) > 0)
+  }
+  const actions: [number, () => unknown][] = [
+    [8, () => world.write()],
+    [10, () => any(engine.requests)?.answer()],
+    [20, () => clock.pass(random(8) ? random(100) : random(4000))],
+    [16, () => world.run(200 + random(600))],
+    [30, inTab(toggle)],
+    [3, inTab((tab) => tab.client.pause())],
+    [8, inTab((tab) => tab.client.resume())],
+    [1, inTab((tab) => tab.client.reconnect())],
+    [3, () => openTab()],
+    [1, inTab((tab) => (tab.isFrozen = true))],
+    [4, () => any(browser.tabs)?.wake()],
+    [2, inTab((tab) => tab.signIn(tab.user === "ada" ? "ben" : "ada"))],
+    [2, () => any(engine.links)?.cut()],
+    [1, () => world.truncate(random(2) ? "a" : "b")],
+  ]
+  const choices = actions.flatMap(([weight, action]) => Array<() => unknown>(weight).fill(action))
+  try {
+    world.start()
+    openTab()
+    for (let step = 0; step < 300; step++) {
+      await any(choices)!()
+      await clock.pass(0)
+      world.judge()
+      for (const tab of browser.tabs) tab.judge()
+    }
+    for (const tab of browser.tabs) tab.wake().client.resume()
+    await browser.agrees(30_000)
+    const erased = Array.from(browser.tabs, (tab) => tab.client.close({ erase: true }))
+    await world.run(2000)
+    await Promise.all(erased)
+    assert.deepEqual(keptIn(browser.records), [], "signing out has left rows")
+    await browser.end()
+    await world.end()
+    return browser.judgedLocal
+  } finally {
+    clock.restore()
+  }
+}
+
+test("no tab shows, keeps or resumes from a row that was not its user's, and `live` stays exact", async (t) => {
+  const [script, judged] = [await scriptWith(), { cached: 0, partial: 0 }]
+  for (const seed of seeds) {
+    const own = await simulate(seed, script).catch((cause) =>
+      Promise.reject(new Error(`seed ${seed} failed`, { cause })),
+    )
+    for (const status of ["cached", "partial"] as const) judged[status] += own[status]
+  }
+  t.diagnostic(JSON.stringify(judged))
+  assert(judged.cached > 10 * seeds.length && judged.partial > 5 * seeds.length)
+})
+
+const MUTANTS: Record<string, Patch[]> = {
+  "users share kept queries": [
+    ["kept.ts", "it.startsWith(this.session.owner + KEPT)", "it.includes(KEPT)"],
+    ["kept.ts", "new Ledger(this.session.owner, 0)", "new Ledger(query.owner.split(KEPT)[0], 0)"],
+    ["queries.ts", "state && this.#isOwn(key, state.resume)", "state"],
+  ],
+  "a kept query resumes from the client's position": [
+    ["core.ts", "startOf(query.key, state)", "startOf(query.key, Object.assign(state, { resume: this.state.resume }))"],
+  ],
+  "kept rows pass for exact": [["answers.ts", 'isCached ? "cached"', 'isCached ? "behind"']],
+}
+
+for (const [name, patches] of Object.entries(MUTANTS)) {
+  test(`the simulation fails if ${name}`, async (t) => {
+    const script = await scriptWith(patches)
+    for (const seed of seeds) {
+      const failure = await simulate(seed, script).then(
+        () => undefined,
+        (error: Error) => error,
+      )
+      if (!failure) continue
+      assert(failure instanceof assert.AssertionError, failure)
+      return t.diagnostic(`seed ${seed}: ${failure.message.split("\n")[0]}`)
+    }
+    assert.fail("no seed has noticed")
+  })
+}
+
+/** A device on which the app can be started again. Ada has the rows 1 to 4 of `mine`, and Ben has 5. */
+class Phone {
+  readonly records = new MemoryRecords()
+  cache!: ReturnType<typeof createCache>
+
+  constructor(readonly world: World) {
+    world.database.commit(({ a }) => {
+      a.rows.clear()
+      for (const id of "12345") a.rows.set(id, { id, owner: id < "5" ? "ada" : "ben", n: id, note: null })
+    })
+  }
+
+  async start(limits?: CacheOptions, options?: Partial<ClientOptions>) {
+    await this.world.client.close()
+    this.cache = createCache(this.world.start({ store: deviceStore(this.records), ...options }), limits)
+    this.world.open("others")
+  }
+
+  async visit(...names: string[]) {
+    for (const name of names) {
+      const query = this.world.open(name)
+      await this.world.run()
+      this.world.close(query)
+    }
+    await this.world.client.saved()
+  }
+
+  /** What a `local` query shows while the engine does not answer. */
+  async shows(narrowing?: Narrowing): Promise<string> {
+    const query = this.world.client.query("mine", { ...narrowing, local: true })
+    await this.world.clock.pass(400)
+    const shown = textOf(query)
+    query.close()
+    return shown
+  }
+}
+
+const textOf = ({ status, rows }: Query) => `${status} ${rows.map(({ id, note }) => `${id}${note ?? ""}`).sort()}`
+const byId = (id: string) => ({ where: "id = $1", values: [id] })
+
+function phoneStory(name: string, tell: (phone: Phone, world: World) => Promise<void>) {
+  story(name, (world) => tell(new Phone(world), world), { transport: "websocket" })
+}
+
+phoneStory("a closed query is shown after a reload offline, and then resumes", async (phone, world) => {
+  await phone.start()
+  await phone.visit("mine")
+  await phone.start()
+  world.client.pause()
+  world.database.commit(({ a }) => a.rows.delete("1"))
+  const [local, plain] = [world.client.query("mine", { local: true }), world.open("mine")]
+  let isReady = false
+  void local.ready.then(() => (isReady = true))
+  await world.clock.pass(0)
+  assert.deepEqual([textOf(local), textOf(plain), isReady], ["cached 1,2,3,4", "loading ", false])
+  const { firstSyncs } = world
+  world.client.resume()
+  await world.run()
+  assert.deepEqual([textOf(local), isReady, world.firstSyncs], ["live 2,3,4", true, firstSyncs])
+  assert.deepEqual(keptIn(phone.records), [])
+})
+
+phoneStory("a new query is answered from open queries, kept ones and pending writes", async (phone, world) => {
+  await phone.start()
+  const guesses = {
+    add: (tables: Tables, id: string) => tables.insert("mine", { id, owner: "ada", n: "9" }),
+    note: (tables: Tables, id: string) => tables.update("mine", { id, note: "!" }),
+  }
+  const writes = createWrites(world.client, { guesses, send: () => new Promise(() => {}) })
+  await world.run()
+  assert.equal(await phone.shows(byId("1")), "loading ", "it has never seen the shape's columns")
+  await phone.visit("mine:3:9")
+  world.open("mine:0:2")
+  await world.run()
+  world.client.pause()
+  world.queries.clear()
+  for (const id of "13") writes.run("note", id)
+  writes.run("add", "7")
+  for (const [id, shown] of Object.entries({ 1: "1!", 3: "3!", 4: "4", 5: "", 7: "7" }))
+    assert.equal(await phone.shows(byId(id)), `partial ${shown}`)
+  assert.equal(await phone.shows({ where: "n > $1", values: ["1"], orderBy: "n", limit: 2 }), "partial 2,3!")
+  assert.equal(await phone.shows({ where: "length(note) = 1" }), "partial ")
+})
+
+phoneStory("rows that were revoked meanwhile leave the device at the next connection", async (phone, world) => {
+  await phone.start()
+  await phone.visit("mine", "mine:2:9", "numbers")
+  world.client.pause()
+  world.database.commit(({ a }) => a.rows.set("2", { id: "2", owner: "ben", n: "2", note: null }))
+  const { authorize } = world.engine
+  world.engine.authorize = (path, token) =>
+    path?.includes("numbers") ? undefined : authorize.call(world.engine, path, token)
+  await world.clock.pass(10)
+  const { firstSyncs } = world
+  world.client.resume()
+  await world.run(10_000)
+  assert.deepEqual([keptIn(phone.records).length, world.firstSyncs], [2, firstSyncs])
+
+  const { length } = world.engine.log
+  for (const link of world.engine.links) link.cut()
+  await world.run(1000)
+  await world.run(100_000)
+  assert.deepEqual(
+    world.engine.log.slice(length).filter((it) => typeof it === "string"),
+    [],
+    "a lost node has caused checks",
+  )
+  world.client.pause()
+  assert.deepEqual([await phone.shows(), await phone.shows(byId("2"))], ["cached 1,3,4", "partial "])
+})
+
+phoneStory("kept queries are bounded by number, size and age, and a check is no use", async (phone, world) => {
+  await phone.start({ maxQueries: 2, maxAge: 60_000 })
+  await phone.visit("least", "numbers", "mine")
+  assert.deepEqual(
+    keptIn(phone.records).map((owner) => /shapes\/(\w+)/.exec(owner)![1]),
+    ["numbers", "mine"],
+  )
+  await world.run(40_000)
+  await phone.start({ maxAge: 60_000 })
+  await world.run(10_000)
+  assert.equal(keptIn(phone.records).length, 2)
+  await world.run(15_000)
+  assert.equal(keptIn(phone.records).length, 0)
+
+  await phone.visit("numbers", "mine")
+  const [size] = keptIn(phone.records).map((owner) => JSON.parse(owner.split(KEPT)[1]!)[3])
+  await phone.start({ maxSize: 1.5 * size })
+  await world.clock.pass(0)
+  assert.equal(keptIn(phone.records).length, 1)
+})
+
+phoneStory("a preloaded query is kept, and one that is damaged is downloaded again", async (phone, world) => {
+  await phone.start()
+  await Promise.all([phone.cache.preload("mine"), world.run()])
+  world.client.pause()
+  assert.equal(await phone.shows(), "cached 1,2,3,4")
+  const records = phone.records.byOwner.get(keptIn(phone.records)[0]!)!
+  records.set("1.0", records.get("1.0")!.replace("ada", "adb"))
+  await phone.start()
+  assert.equal(await phone.shows(), "loading ")
+  world.open("mine")
+  await world.agrees()
+})
+
+for (const [how, options] of Object.entries<(world: World) => Partial<ClientOptions>>({
+  "its token": () => ({}),
+  "`user`": (world) => ({ user: () => world.user }),
+})) {
+  phoneStory(`kept rows go when ${how} names another user, although nothing tells the client`, async (phone, world) => {
+    await phone.start({}, options(world))
+    await phone.visit("mine")
+    world.client.pause()
+    for (const query of [...world.queries]) world.close(query)
+    await world.clock.pass(10_000)
+    const query = world.client.query("mine", { local: true })
+    await world.clock.pass(0)
+    assert.equal(textOf(query), "cached 1,2,3,4")
+    world.user = "ben"
+    await world.clock.pass(3000)
+    assert.deepEqual([textOf(query), keptIn(phone.records)], ["loading ", []])
+  })
+}
+
+phoneStory("kept rows are not shown under other claims of the same `user`", async (phone, world) => {
+  let claims = {}
+  const options = { user: () => "ada", token: () => tokenOf("ada", claims) }
+  await phone.start({}, options)
+  await phone.visit("mine")
+  world.client.pause()
+  const query = world.client.query("mine", { local: true })
+  await world.clock.pass(0)
+  assert.equal(textOf(query), "cached 1,2,3,4")
+  world.queries.clear()
+  claims = { team: "-2" }
+  await world.client.refresh()
+  assert.equal(textOf(query), "loading ")
+  await world.clock.pass(20_000)
+  assert.equal(textOf(query), "loading ")
+  await phone.start({}, options)
+  world.queries.clear()
+  assert.equal(await phone.shows(), "loading ")
+})
+
+phoneStory("nothing is kept for a user whom only a cookie names", async (phone, world) => {
+  const fetch: typeof world.engine.fetch = (url, init) =>
+    world.engine.fetch(url, {
+      ...init,
+      body: init.body && `${init.body}`.replace('"shapes"', `"token":"${tokenOf("ada")}","shapes"`),
+      headers: { authorization: `Bearer ${tokenOf("ada")}` },
+    })
+  await phone.start({}, { token: undefined, fetch, transport: "sse", onError() {} })
+  for (const query of [...world.queries]) world.close(query)
+  const query = world.client.query("mine")
+  await world.run()
+  assert.equal(query.status, "live")
+  query.close()
+  await world.client.saved()
+  assert.deepEqual(keptIn(phone.records), [])
+})
+
+test("LIKE and ILIKE are tested on the device, unless the case of a letter beyond ASCII may decide", () => {
+  const columns = new Map([["title", { name: "title", type: "text", isArray: false }]])
+  for (const [title, operator, pattern, truth] of [
+    ["Fix the Inbox", "ILIKE", "%inbox%", true],
+    ["Fix the Inbox", "LIKE", "%inbox%", false],
+    ["Fix the Inbox", "NOT LIKE", "F_x%x", false],
+    ["100%", "LIKE", "%0\\%", true],
+    ["1000", "LIKE", "%0\\%", false],
+    ["a\\b\n😀", "LIKE", "a\\\\b__", true],
+    ["École", "ILIKE", "%COLE", true],
+    ["École", "ILIKE", "é%", undefined],
+    ["a", "LIKE", "a\\", undefined],
+    [null, "NOT LIKE", "%", false],
+    ["a".repeat(200), "LIKE", `${"%a".repeat(50)}b`, false],
+  ] as const) {
+    assert.equal(filterOf(`title ${operator} $1`, [pattern])({ title }, columns), truth, `${title} ${pattern}`)
+  }
+})
