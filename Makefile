@@ -5,10 +5,10 @@ RELEASE = $(TARGET)/release
 
 # Every test, in two stages. The steps of a stage run side by side, and each is also a command of its own. No compiler of
 # the first stage runs beside the second, since some tests of real servers need cores that are free.
-.PHONY: test test-node test-rust test-docs test-programs lint lint-node lint-rust deny check doc reference
+.PHONY: test test-node test-hermes test-rust test-docs test-programs lint lint-node lint-rust deny check doc reference
 SIDE_BY_SIDE = --no-print-directory --jobs --keep-going --output-sync=recurse
 test: clients/typescript/node_modules examples/boards/node_modules
-	@$(MAKE) $(SIDE_BY_SIDE) $(addprefix time-,lint-node lint-rust deny test-node nextest test-docs)
+	@$(MAKE) $(SIDE_BY_SIDE) $(addprefix time-,lint-node lint-rust deny test-node test-hermes nextest test-docs)
 	@$(MAKE) --no-print-directory time-test-rust
 
 # Runs a step, and prints how long it took.
@@ -17,6 +17,9 @@ time-%:
 
 test-node: clients/typescript/node_modules
 	cd clients/typescript && npm test
+
+test-hermes: clients/typescript/node_modules clients/typescript/hermes/node_modules
+	cd clients/typescript && npm run test:hermes
 
 # `nice` leaves the cores to the client's tests, which run meanwhile.
 test-programs:
