@@ -25,3 +25,18 @@ Resuming inside a transaction would need a new kind of offset on every path. A f
 ## Starting with many saved rows
 
 The store reads its head, then the queries that are open or small, shows those, and then reads everything. Leaving a large query on the disk until it is opened would give one store two positions. So the first screen no longer waits for the other rows, but the connection still does.
+
+## Closed queries
+
+Each kept query is a small store of its own, under an owner whose name has its key, times and size.
+
+- **Listing them in the user's head record** would have spared rewriting a query at its close. But the head is written at every checkpoint, would grow with each kept query, and is replaced whole whenever another tab takes the lead.
+- **An index record** would need rules for two tabs that write it. `Records.owners` is the index instead, so stores that users wrote need no new method.
+
+The cache decides nothing about whose rows are whose. It writes under the session's owner, and shows a kept state only while its label equals the client's. Its rows never enter the core's state: a reopened query is given them as the start of a new life, and is shown when the engine has let it join. Local answers are made on a copy of the state, by the code that places guesses.
+
+**Checks are the weak point.** Only the engine knows what a user may still see, and the only way to ask is to resume each query. With 100 kept queries that is ten times a typical reconnection. So checks go one at a time, slow down as the engine does, and are not made after an absence of under 3 s, such as a failover. After a longer outage of the engine, every client still makes them all. A request that checks many handles at once would be the fix. Nothing here has been measured under load.
+
+## Not done
+
+Whose data a client holds is still decided in `ownership.ts`, `token.ts`, `device/keeper.ts` and `writes/present.ts`, and not by one reducer.

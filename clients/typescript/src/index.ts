@@ -5,6 +5,7 @@
 //   network.ts, token.ts, pages.ts     requests and their credentials
 //   ownership.ts, identity.ts          whose rows they are
 //   connection.ts, transports.ts       the channel
+//   reachability.ts                    pauses, and a network that has been away
 //   delta.ts, saver.ts                 what a store is given, and when
 
 import type { Client, ClientOptions } from "./api.js"
