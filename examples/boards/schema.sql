@@ -5,7 +5,7 @@ CREATE TABLE members (user_id text, team_id text REFERENCES teams, PRIMARY KEY (
 CREATE TABLE tasks (
   id text COLLATE "C" NOT NULL,
   team_id text NOT NULL,
-  title text NOT NULL,
+  title text NOT NULL CHECK (btrim(title) <> ''),
   status status NOT NULL,
   assignee_id text,
   rank float8 NOT NULL -- A column has its highest rank at the top.

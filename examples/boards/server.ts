@@ -40,7 +40,7 @@ const handlers: Record<string, Handler> = {
 const signIn = (user: string) => new SignJWT().setProtectedHeader({ alg: "HS256" }).setSubject(user).setExpirationTime("7d").sign(key)
 
 const { outputFiles } = await build({
-  entryPoints: ["web/index.html", "web/style.css", "web/App.tsx"],
+  entryPoints: ["web/index.html", "web/style.css", "web/App.tsx", "web/worker.js"],
   loader: { ".html": "copy" },
   alias: { react: "react" }, // The client's source is outside this folder, and must not find another copy.
   outdir: "/",

@@ -8,7 +8,7 @@ import type { Task } from "../web/sync"
 export interface State {
   teams?: string[]
   assignee: string
-  columns: { status: string; count?: number; from?: string; cards?: string[] }[]
+  columns: { status: string; count?: number; from?: string; fromId?: string; cards?: string[] }[]
 }
 
 /** It runs in the page, and sees every state that a frame could show. The client's own tests judge those with guesses. */
@@ -22,7 +22,7 @@ export function watch() {
       assignee: document.querySelector("main")?.dataset.assignee ?? "",
       columns: Array.from(document.querySelectorAll("section"), (section) => {
         const [count, list] = [section.querySelector("data"), section.querySelector<HTMLElement>("ol[aria-busy=false]")]
-        return { status: section.id, count: count ? Number(count.textContent.replaceAll(",", "")) : undefined, from: list?.dataset.from, cards: texts(list, "li") }
+        return { status: section.id, count: count ? Number(count.textContent.replaceAll(",", "")) : undefined, from: list?.dataset.from, fromId: list?.dataset.fromId, cards: texts(list, "li") }
       }),
     }
     if (last !== JSON.stringify(state)) console.info(JSON.stringify(state))
@@ -65,11 +65,11 @@ export async function startJudge(database: Client) {
       [title, id, ...["bug", "feature", "urgent"].filter((name) => pairs.has(`${id},${name}`)), assignee_id?.[0]?.toUpperCase()].join("")
     function fits({ teams, assignee, columns }: State) {
       const mine = ["Design", "Growth", "Mobile", "Platform"].filter((team) => pairs.has(`${user},${team}`))
-      return `${teams ?? mine}` === `${mine}` && columns.every(({ status, count, from, cards }) => {
+      return `${teams ?? mine}` === `${mine}` && columns.every(({ status, count, from, fromId = "", cards }) => {
         const isIn = (it: Task) => it.status === status && mine.includes(it.team_id) && (!assignee || it.assignee_id === assignee)
         const all = [...tasks.values()].filter(isIn).sort((a, b) => b.rank - a.rank || (a.id < b.id ? -1 : 1))
         const total = deep.rows.filter(isIn).reduce((sum, group) => sum + group.count, all.length)
-        const middle = all.filter(({ rank }) => rank > Number(from)).length
+        const middle = all.filter(({ rank, id }) => rank > Number(from) || (rank === Number(from) && id < fromId)).length
         const listed = all.slice(Math.max(middle - 60, 0), middle + 60)
         return (count ?? total) === total && (!cards || `${cards}` === `${listed.map(textOf)}`)
       })

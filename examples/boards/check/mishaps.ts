@@ -85,14 +85,115 @@ export const MISHAPS: Record<string, Mishap> = {
     const { rows } = await database.query("SELECT id FROM tasks WHERE id LIKE 'gap%' ORDER BY rank DESC, id")
     assert.deepEqual(rows.map(({ id }) => id), order)
   },
+
+  async "with no network, a reload opens any card and a new one, and each edit is applied once"(page, open, database) {
+    await database.query("INSERT INTO tasks VALUES ('train', 'Growth', 'Old', 'todo', NULL, 2e13)")
+    await database.query("INSERT INTO comments VALUES (gen_random_uuid(), 'typed', 'cleo', 'Read before')")
+    await page.clock.install()
+    await open("#typed")
+    await page.locator("aside[data-status=live]").getByText("Read before").waitFor()
+    await loaded(page)
+    await page.getByLabel("Close").click()
+    await page.locator("aside").waitFor({ state: "detached" })
+    await page.clock.fastForward(35_000)
+    await says(page, "live")
+    await page.evaluate("navigator.serviceWorker.ready")
+    await keeps(page, "typed")
+    await page.context().setOffline(true)
+    await page.reload()
+    await loaded(page)
+
+    await card(page, "todo", "Mine, and more").locator("a").click()
+    await page.locator("aside[data-status=cached]").getByText("Read before").waitFor()
+    await enter(page, "Add a task", "Made offline")
+    for (const title of ["Oldtrain", "Made offline"]) {
+      await card(page, "todo", title).locator("a").dispatchEvent("click")
+      await page.locator("aside[data-status=partial]").locator(`[value="${title.replace("train", "")}"]`).waitFor()
+      await enter(page, "Title", `${title}!`)
+      await enter(page, "Add a comment", "From the train")
+      await page.locator("aside").getByText("From the train").waitFor()
+      await page.getByLabel("Column").selectOption("done")
+      await card(page, "done", `${title}!`).waitFor()
+    }
+    await says(page, "behind, 7 to send")
+    await page.context().setOffline(false)
+    await says(page, "live")
+    const { rows } = await database.query("SELECT title FROM tasks JOIN comments ON task_id = tasks.id AND body = 'From the train' AND status = 'done' ORDER BY 1")
+    assert.deepEqual(rows, [{ title: "Made offline!" }, { title: "Oldtrain!" }])
+  },
+
+  async "offline, a search has a new task, and one that is renamed and moved, and the switch holds for every tab"(page, open) {
+    await open("&search=zebra")
+    await loaded(page)
+    const other = await page.context().newPage()
+    await other.goto(page.url())
+    await loaded(other)
+    await other.getByLabel("Go offline").check()
+    await page.locator("header input:checked").waitFor()
+    await says(page, "behind")
+    await enter(page, "Add a task", "   ")
+    await enter(page, "Add a task", "Feed the Zebra")
+    await card(page, "todo", "Feed the Zebra").locator("a").click()
+    await enter(page, "Title", "Wash the zebra")
+    await page.getByLabel("Column").selectOption("doing")
+    await card(other, "doing", "Wash the zebra").waitFor()
+    await says(page, "behind, 3 to send")
+    await page.getByLabel("Go offline").uncheck()
+    await says(other, "live")
+  },
+
+  async "on a phone a task opens on the screen, and neither a click nor Back loses a typed title"(page, open, database) {
+    await database.query("INSERT INTO tasks VALUES ('phone', 'Growth', 'Call', 'backlog', NULL, 1e13)")
+    await page.setViewportSize({ width: 390, height: 780 })
+    await open()
+    await card(page, "backlog", "Callphone").locator("a").click()
+    await page.getByPlaceholder("Title").fill("Call back")
+    assert.deepEqual(await page.locator("aside").boundingBox(), { x: 0, y: 0, width: 390, height: 780 })
+    await page.locator("aside .bug").click({ delay: 100, position: { x: 10, y: 35 } })
+    await page.locator("aside .bug[aria-pressed=true]").waitFor()
+    await page.getByPlaceholder("Title").fill("Call back soon")
+    await page.goBack()
+    await card(page, "backlog", "Call back soon").waitFor()
+    await says(page, "live")
+    assert.equal(await titleOf(database, "phone"), "Call back soon")
+  },
+
+  async "a column of 150 tasks with one rank can be scrolled to its end, and a card dropped there"(page, open, database) {
+    await database.query("INSERT INTO tasks SELECT 'tie' || n, 'Growth', 'Tied', 'todo', NULL, 5 FROM generate_series(100, 249) AS n")
+    await open("&search=Tied")
+    await page.waitForFunction(() => {
+      const list = document.querySelector("#todo ol")
+      list?.scrollBy(0, list.clientHeight)
+      return list?.querySelector('a[href="#tie249"]')
+    })
+    const dataTransfer = await page.evaluateHandle("new DataTransfer()")
+    await card(page, "todo", "tie248").dispatchEvent("dragstart", { dataTransfer })
+    await page.locator("#todo ol").dispatchEvent("drop", { dataTransfer, clientY: 1e6 })
+    await page.locator("#todo li:last-child", { hasText: "tie248" }).waitFor()
+    await says(page, "live")
+    const { rows } = await database.query("SELECT id FROM tasks WHERE id LIKE 'tie%' AND rank < 5")
+    assert.deepEqual(rows, [{ id: "tie248" }])
+  },
+}
+
+/** Waits until the device has kept a closed query for this task, and saved the open ones. */
+async function keeps(page: Page, id: string) {
+  const read = `new Promise((resolve) => {
+    indexedDB.open("sharedview default").onsuccess = ({ target: { result } }) => {
+      result.transaction("records").objectStore("records").getAllKeys().onsuccess = ({ target }) => resolve(String(target.result))
+      result.close()
+    }
+  })`
+  while (!`${await page.evaluate(read)}`.includes(`=${id}`)) await page.waitForTimeout(100)
 }
 
 export async function checkMishaps(browser: Browser, url: string, database: Client) {
   for (const [name, check] of Object.entries(MISHAPS)) {
-    const page = await browser.newPage({ viewport: { width: 1360, height: 720 } })
-    page.setDefaultTimeout(60_000)
+    const context = await browser.newContext({ viewport: { width: 1360, height: 720 } })
+    context.setDefaultTimeout(60_000)
+    const page = await context.newPage()
     await check(page, (hash = "") => page.goto(`${url}/?user=dev${hash}`), database)
-    await page.close()
+    await context.close()
     console.log(name)
   }
 }

@@ -1,12 +1,13 @@
 import { ClientProvider, useQuery, useStatus, useWrites } from "@sharedview/client/react"
+import type { PendingWrite } from "@sharedview/client/writes"
 import { useCallback, useEffect, useState, useSyncExternalStore } from "react"
 import { createRoot } from "react-dom/client"
 import { Board } from "./Board"
 import { LABELS } from "./Card"
 import { Detail } from "./Detail"
-import { isOffline, setOffline } from "./network"
+import { isOffline, onSwitch, setOffline } from "./network"
 import { Avatar, Field, UserChoice } from "./parts"
-import { client, me, url, writes } from "./sync"
+import { client, describe, me, url, writes } from "./sync"
 
 function App() {
   const [assignee, setAssignee] = useParameter("assignee")
@@ -48,16 +49,17 @@ function App() {
 function Header() {
   const [status, { pending, error }] = [useStatus(), useWrites(writes)]
   const users = useQuery("users")
-  const [refusal, setRefusal] = useState("")
-  useEffect(() => writes.onRefusal(({ message }) => setRefusal(message)), [])
+  const isSwitchedOff = useSyncExternalStore(onSwitch, isOffline)
+  const [refusals, setRefusals] = useState<string[]>([])
+  useEffect(() => writes.onRefusal(({ write, message }) => setRefusals((all) => [...all, `${describe(write as PendingWrite)}. ${message}`])), [])
   return (
     <header data-pending={pending.length}>
       <h1>Kestrel Boards</h1>
       <p>Drag a card, or open it. Join or leave a team. Go offline, keep working, and reload.</p>
-      {refusal && <button role="alert" onClick={() => setRefusal("")}>Undone: {refusal}</button>}
-      {error && !isOffline() && <span role="alert">Not sent yet: {error.message}</span>}
+      {refusals.length > 0 && <button role="alert" onClick={() => setRefusals([])}>{refusals.map((text) => `Undone: ${text}`).join("\n")}</button>}
+      {error && !isSwitchedOff && <span role="alert">Not sent yet: {error.message}</span>}
       <output className={status}>{status}{pending.length > 0 && `, ${pending.length} to send`}</output>
-      <label><input type="checkbox" defaultChecked={isOffline()} onChange={({ target }) => setOffline(target.checked)} /> Go offline</label>
+      <label><input type="checkbox" checked={isSwitchedOff} onChange={({ target }) => setOffline(target.checked)} /> Go offline</label>
       <a href={`${url}/status`} target="_blank" rel="noopener">Engine</a>
       {users.rows.map((user) => <a key={user.id} href={`?user=${user.id}`} target="_blank" rel="noopener" aria-current={user.id === me}><Avatar user={user} /></a>)}
     </header>
@@ -82,4 +84,5 @@ function onNavigation(listener: () => void) {
   return () => removeEventListener("popstate", listener)
 }
 
+navigator.serviceWorker?.register("/worker.js").catch(console.error)
 createRoot(document.getElementById("root") as Element).render(<ClientProvider client={client}><App /></ClientProvider>)

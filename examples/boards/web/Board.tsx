@@ -5,7 +5,7 @@ import { Column } from "./Column"
 import { ranksBetween } from "./ranks"
 import { type Task, writes } from "./sync"
 
-const COLUMNS = [["backlog", "Backlog"], ["todo", "To do"], ["doing", "Doing"], ["done", "Done"]] as const
+export const COLUMNS = [["backlog", "Backlog"], ["todo", "To do"], ["doing", "Doing"], ["done", "Done"]] as const
 
 export function Board({ assignee, search, label }: { assignee: string; search: string; label: string }) {
   let filter: Filter = label ? { where: "id IN (SELECT task_id FROM labels WHERE name = $1)", values: [label] } : { values: [] }
@@ -24,16 +24,18 @@ export function Board({ assignee, search, label }: { assignee: string; search: s
   ))
 }
 
-/** A card goes above the one on which it is dropped, or else to the top of the column. */
-function drop({ target, currentTarget, dataTransfer }: DragEvent, status: Task["status"]) {
+/** A card goes above or below the one on which it is dropped, whichever is nearer. The heading is above all, and the space at the end below. */
+function drop({ target, currentTarget, dataTransfer, clientY }: DragEvent, status: Task["status"]) {
   const id = dataTransfer.getData("task")
   const cards = [...currentTarget.querySelectorAll("li")].filter(({ dataset }) => dataset.id !== id)
-  const below = (target as Element).closest("li")
-  if (!id || below?.dataset.id === id) return
+  const [list, met] = [(target as Element).closest("ol"), (target as Element).closest("li")]
+  if (!id || met?.dataset.id === id) return
   const rankOf = (card?: HTMLElement) => Number(card?.dataset.rank ?? 0)
-  if (!below) return void writes.run("move", { id, status, rank: Math.max(Date.now(), rankOf(cards[0]) + 1) })
-  const above = cards.slice(0, cards.indexOf(below)).reverse()
-  const [rank = 0, ...raised] = ranksBetween(rankOf(below), above.map(rankOf))
+  if (!list || cards.length === 0) return void writes.run("move", { id, status, rank: Math.max(Date.now(), rankOf(cards[0]) + 1) })
+  const middleOf = (card: Element) => card.getBoundingClientRect().top + card.clientHeight / 2
+  const place = met ? cards.indexOf(met) + Number(clientY > middleOf(met)) : cards.filter((card) => clientY > middleOf(card)).length
+  const above = cards.slice(0, place).reverse()
+  const [rank = 0, ...raised] = ranksBetween(cards[place] && rankOf(cards[place]), above.map(rankOf))
   for (const [at, rank] of [...raised.entries()].reverse()) writes.run("rerank", { id: `${above[at]?.dataset.id}`, rank })
   writes.run("move", { id, status, rank })
 }

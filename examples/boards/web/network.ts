@@ -1,25 +1,24 @@
-// The "Go offline" button: a network that can be unplugged, for all of a user's tabs. An app of your own needs none of this.
+// The "Go offline" switch, which pauses the client in all of a user's tabs.
+
+import type { Client } from "@sharedview/client"
 
 const KEY = `offline ${new URLSearchParams(location.search).get("user") ?? "ada"}`
-let socket: WebSocket | undefined
 
 export const isOffline = () => localStorage.getItem(KEY) === "true"
 
 export function setOffline(value: boolean) {
   localStorage.setItem(KEY, `${value}`)
-  if (value) socket?.close()
+  // A browser tells only the other tabs.
+  dispatchEvent(new Event("storage"))
 }
-addEventListener("storage", () => isOffline() && socket?.close())
 
-/** For `createClient`. */
-export const unpluggable = {
-  transport: "websocket" as const,
-  fetch: (url: string, init: RequestInit) => (isOffline() ? Promise.reject(new TypeError("offline")) : fetch(url, init)),
-  WebSocket: class extends WebSocket {
-    constructor(url: string) {
-      if (isOffline()) throw new TypeError("offline")
-      super(url)
-      socket = this
-    }
-  },
+export function onSwitch(listener: () => void) {
+  addEventListener("storage", listener)
+  return () => removeEventListener("storage", listener)
+}
+
+export function followSwitch(client: Client) {
+  const follow = () => (isOffline() ? client.pause() : client.resume())
+  onSwitch(follow)
+  follow()
 }

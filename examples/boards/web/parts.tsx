@@ -1,6 +1,6 @@
 import type { RowOf } from "@sharedview/client"
 import { useQuery } from "@sharedview/client/react"
-import { useState } from "react"
+import { useEffect, useEffectEvent, useState } from "react"
 
 export function Avatar({ user }: { user: RowOf<"users"> | null }) {
   return user && <abbr title={user.name} style={{ background: user.color }}>{user.name[0]}</abbr>
@@ -8,8 +8,12 @@ export function Avatar({ user }: { user: RowOf<"users"> | null }) {
 
 /** A text field that is submitted with Enter. */
 export function Field({ label, onEnter }: { label: string; onEnter(text: string): void }) {
+  function submit(form: FormData) {
+    const text = `${form.get("text")}`.trim()
+    if (text) onEnter(text)
+  }
   return (
-    <form action={(form) => void onEnter(form.get("text") as string)}>
+    <form action={submit}>
       <input name="text" placeholder={label} autoComplete="off" required />
     </form>
   )
@@ -19,13 +23,17 @@ export function Field({ label, onEnter }: { label: string; onEnter(text: string)
 export function EditableText({ label, value, onSave }: { label: string; value: string; onSave(text: string): void }) {
   const [draft, setDraft] = useState<string>()
   function save() {
-    if (draft?.trim() && draft !== value) onSave(draft)
+    if (draft?.trim() && draft !== value) onSave(draft.trim())
     setDraft(undefined)
   }
+  // The browser's Back takes the field away, and does not leave it first.
+  const saveAtEnd = useEffectEvent(save)
+  useEffect(() => () => saveAtEnd(), [])
   return (
     <form onSubmit={(event) => { event.preventDefault(); save() }}>
       <input placeholder={label} value={draft ?? value} onChange={({ target }) => setDraft(target.value)} onBlur={save} autoComplete="off" />
-      {draft !== undefined && <small>Not saved yet: press Enter.</small>}
+      {/* It keeps its room, or the buttons below would move between the press of a mouse and its release. */}
+      <small style={{ visibility: draft === undefined ? "hidden" : "visible" }}>Not saved yet: press Enter.</small>
     </form>
   )
 }

@@ -1,14 +1,17 @@
 import { createClient, type RowOf } from "@sharedview/client"
+import { createCache } from "@sharedview/client/cache"
 import { indexedDbStore } from "@sharedview/client/indexeddb"
-import { createWrites } from "@sharedview/client/writes"
-import { unpluggable } from "./network"
+import { createWrites, type PendingWrite } from "@sharedview/client/writes"
+import { followSwitch } from "./network"
 import { signIn } from "./sign-in"
 
 export type Task = RowOf<"tasks">
 
 export const me = new URLSearchParams(location.search).get("user") ?? "ada"
 export const { url, token } = await signIn(me)
-export const client = createClient({ url, token, store: indexedDbStore(), ...unpluggable })
+export const client = createClient({ url, token, store: indexedDbStore() })
+export const cache = createCache(client)
+followSwitch(client)
 
 /** Each guess says what server.ts will do. Every list, count and detail shows that at once, also while offline. */
 export const writes = createWrites(client, {
@@ -27,3 +30,21 @@ export const writes = createWrites(client, {
     leave(_, _team: string) {},
   },
 })
+
+/** Names a write for the user, as when it has been undone. */
+export function describe({ name, args }: PendingWrite): string {
+  const { id, task_id = id, title, status, name: label, body } = args as Record<string, string>
+  const edits: Record<string, string> = {
+    add: `adding “${title}”`,
+    move: `moving task ${id} to ${status}`,
+    rerank: `reordering task ${id}`,
+    rename: `renaming task ${id} to “${title}”`,
+    assign: `assigning task ${id}`,
+    label: `marking task ${task_id} as ${label}`,
+    unlabel: `taking ${label} off task ${task_id}`,
+    comment: `your comment “${body}” on task ${task_id}`,
+    join: `joining ${args}`,
+    leave: `leaving ${args}`,
+  }
+  return edits[name] ?? name
+}
