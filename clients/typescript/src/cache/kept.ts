@@ -119,10 +119,9 @@ export class Kept {
 
   /** Drops the queries that are past a limit. */
   trim() {
-    const { all } = this
-    for (const query of this.#queries.values()) if (!all.includes(query)) this.drop(query)
+    for (const query of this.#queries.values()) if (!this.#isValid(query)) this.drop(query)
     let size = 0
-    for (const [count, query] of all.entries()) {
+    for (const [count, query] of this.all.entries()) {
       size += query.size
       if (size > this.limits.maxSize || count >= this.limits.maxQueries) this.drop(query)
     }

@@ -18,6 +18,8 @@ import { Kept, type KeptQuery, type Limits } from "./kept.js"
 
 /** All times are in milliseconds. How long a client that is not live waits for the engine before it reads all that is kept. */
 const ENGINE_TIME = 300
+/** A query whose kept rows have not been read by then is downloaded. */
+const STORE_TIME = 2000
 /** An absence this long makes a check of every kept query due. A shorter one, as when a node is lost, must add no load. */
 const ABSENCE = 3000
 /** They are also checked this often while the client stays live, and a check that has failed is repeated this often. */
@@ -82,13 +84,16 @@ export class CachedQueries implements QueryCache {
   recall(key: QueryKey): Promise<State | undefined> | undefined {
     const kept = this.#present()
     if (!kept || (kept.isListed && !kept.get(key))) return
-    return kept.idle().then(async () => {
+    const ended = new AbortController()
+    const reading = kept.idle().then(async () => {
       const query = kept.get(key)
       const state = query && (await kept.load(query))
       // The engine tells whether other claims give the same rows.
       const isUsable = kept === this.#present() && state?.resume.user === (this.parts.token.user ?? kept.session.user)
       return isUsable ? state : undefined
     })
+    const tooSlow = sleep(STORE_TIME, ended.signal).then(() => undefined)
+    return Promise.race([reading, tooSlow]).finally(() => ended.abort())
   }
 
   answer(key: QueryKey, isRaw: boolean): LocalRows | undefined {

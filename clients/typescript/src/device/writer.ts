@@ -31,9 +31,9 @@ export class Writer {
 
   /**
    * Returns what was saved, if it can be read. It must come before any `note`. If large queries are not open yet, `show`
-   * is given the others first, and the result then has only the rest.
+   * is given the others first, and the result then has only the rest. `show` returns whether the rows are still wanted.
    */
-  async load(isOpen: (key: QueryKey) => boolean, show: (saved: Saved) => void): Promise<Saved | undefined> {
+  async load(isOpen: (key: QueryKey) => boolean, show: (saved?: Saved) => boolean): Promise<Saved | undefined> {
     const read = (names?: string[]) => this.records.read(this.owner, names)
     try {
       // A failure here costs only the head start.
@@ -46,6 +46,7 @@ export class Writer {
       if (!first) return this.#ledger.read(await read())
       show(first)
       await sleep(PAUSE, this.#stopped.signal)
+      if (!show()) return
       const all = this.#ledger.read(await read())
       const isWhole = all && [...first.changes.keys()].every((key) => all.changes.has(key))
       if (isWhole && isSame(all.resume, first.resume))

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict"
 import { before, test } from "node:test"
+import { createCache } from "../../src/cache.js"
 import { deviceStore } from "../../src/device.js"
 import type { Include, NamedQuery, Query, Row } from "../../src/index.js"
 import { MemoryRecords } from "../model/records.js"
@@ -79,6 +80,42 @@ test("a list has its related rows, grows by the new ones alone, and keeps what h
   assert.deepEqual([Object.keys(one.rows[0]!.assignee!), seen.requests], [["id", "name"], requests])
   for (const query of [list, one]) query.close()
   assert.equal(client.state().rows.size, 0)
+})
+
+test("a client that polls keeps a list and a count, answers from them offline, and resumes them", async (t) => {
+  const records = new MemoryRecords()
+  const start = () => {
+    const device = connect(t, false, { store: deviceStore(records), transport: "poll" })
+    return { ...device, cache: createCache(device.client) }
+  }
+  const [options, counting] = [
+    { orderBy: "rank", limit: 30, include },
+    { groupBy: ["team"], select: { n: "max(rank)" } },
+  ]
+  const { client: former, cache } = start()
+  await Promise.all([cache.preload("issues", options), cache.preload("issues", counting)])
+  await former.close()
+
+  const { client, seen } = start()
+  client.pause()
+  const before = (await source.query(first(30))).rows
+  const list = client.query("issues", { ...options, local: true })
+  const counts = client.query("issues", { ...counting, local: true })
+  await until("both are read", () => list.status === "cached" && counts.status === "cached")
+  assert.deepEqual(asPostgres(list.rows), before)
+  const { id } = list.rows.find(({ comments }) => (comments as Row[]).length === 2)!
+  const one = client.query("issues", { where: "id = $1", values: [id as number], include, local: true })
+  assert.deepEqual(
+    [one.status, asPostgres(one.rows)],
+    ["partial", (await source.query(sqlOf(`WHERE id = ${id}`))).rows],
+  )
+  one.close()
+
+  await source.query(`UPDATE issues SET rank = 500 WHERE id = ${id}; UPDATE people SET name = 'One' WHERE id = 1`)
+  client.resume()
+  await until("the list has resumed", async () => list.status === "live" && (await equals(list, first(30))))
+  await until("the count has", () => counts.status === "live" && counts.rows.some(({ n }) => n === 500))
+  assert(seen.rows < 30, `${seen.rows} rows were downloaded`)
 })
 
 test("a relation that cannot be served is refused with what to change", async (t) => {

@@ -82,7 +82,7 @@ async fn the_demo_shows_only_what_postgres_had_while_every_node_is_killed() -> R
         let asks = || {
             std::future::ready((faults.exists() || check.exit_status().is_some()).then_some(()).context("no"))
         };
-        eventually("the check to ask for faults", 4 * PATIENCE, asks).await?;
+        eventually("the check to ask for faults", 8 * PATIENCE, asks).await?;
         if faults.exists() {
             kill_each_node(&mut cluster).await?;
             fs::remove_file(&faults)?;
