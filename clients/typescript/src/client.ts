@@ -13,10 +13,11 @@ import type {
 } from "./api.js"
 import { Core, type Event } from "./core.js"
 import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
-import type { Attachment, ClientParts, Publication } from "./device/attachment.js"
+import type { Attachment } from "./device/attachment.js"
 import { isPersonal, keyOf } from "./keys.js"
 import { Network } from "./network.js"
 import { Ownership } from "./ownership.js"
+import type { ClientParts, Publication } from "./parts.js"
 import { type Host, LiveQuery, listen } from "./query.js"
 import { isRelationKey } from "./related.js"
 import { Results } from "./results.js"
@@ -76,7 +77,7 @@ export class LiveClient implements Client {
     }
     this.#followPage()
     const { store } = options
-    this.#ownership = new Ownership(this.parts(), (user) => this.#device?.identify(user))
+    this.#ownership = new Ownership(this.parts(), (verdict) => this.#device?.identify(verdict))
     this.#restored = store && "load" in store ? this.#restore(store) : Promise.resolve()
     if (store && !("load" in store)) this.#device = store.attach(this.parts())
     if (!store) this.#dispatch({ type: "restore", saved: undefined })

@@ -1,13 +1,10 @@
-// Decides whose rows a client holds. The core, the stores, the tabs and React all go by it.
-//
-// Rows go at once if the token or the app's `user` names somebody else. They stay if only the token's other claims change,
-// since most such changes alter no query. Only the engine knows which do, so the rows are then *in doubt*, and go unless it
-// confirms them soon. Every state carries a label, so these rules also hold for rows that come from a store or a server.
+// Asks the app who its user is, and carries out the verdicts of owner.ts. The core, the stores, the tabs, the cache and React
+// all go by it.
 
-import type { Delta, Label } from "./delta.js"
-import type { ClientParts, Publication } from "./device/attachment.js"
-import { claimsOf } from "./identity.js"
+import type { Delta, Label, QueryKey, ResumeToken } from "./delta.js"
 import { isPersonal } from "./keys.js"
+import { disowns, judge, NOBODY, type Owner, type Verdict, vouchesFor } from "./owner.js"
+import type { ClientParts, Publication } from "./parts.js"
 import type { Timer } from "./timing.js"
 
 /** In milliseconds. How long after a change of claims the rows go, unless the engine has confirmed them. */
@@ -16,21 +13,34 @@ export const CONFIRMING_TIME = 8000
 const WATCH_INTERVAL = 3000
 
 export class Ownership {
-  /** What the app's `user` last said, if it has one. */
-  declare account?: string
   readonly #client: Omit<ClientParts, "ownership">
   /** Tells a device's store, which must hear of another user before the core does. */
-  readonly #tell: (user?: string) => void
-  #user?: string
-  #claims?: number
+  readonly #tell: (verdict: Verdict) => void
+  #owner: Owner = {}
+  #isPersonal = false
+  readonly #privateName = `${Math.random()}`
   /** There is one while the rows are in doubt. A further change does not put it off. */
   #deadline?: Timer
   #watch?: Timer
   #isClosed = false
 
-  constructor(client: Omit<ClientParts, "ownership">, tell: (user?: string) => void) {
+  constructor(client: Omit<ClientParts, "ownership">, tell: (verdict: Verdict) => void) {
     this.#client = client
     this.#tell = tell
+  }
+
+  get owner(): Owner {
+    return this.#owner
+  }
+
+  /** What the app's `user` last said, if it has one. */
+  get account(): string | undefined {
+    return this.#owner.account
+  }
+
+  /** Whether nothing names the user, so that the rows are saved for no later visit. */
+  get isNameless(): boolean {
+    return this.#owner.identity === this.#privateName
   }
 
   get isInDoubt(): boolean {
@@ -39,46 +49,49 @@ export class Ownership {
 
   /** It goes into every state that this client publishes while it leads. */
   get label(): Label {
-    return { account: this.account, claims: this.isInDoubt ? 0 : this.#claims }
+    return { account: this.account, claims: this.isInDoubt ? 0 : this.#owner.claims }
   }
 
   /** Looks whether the user has changed. `user` is whom a new token names, and the app may have had that for `age` ms. */
   identify(user?: string, age = 0) {
     if (this.#isClosed) return
     const { token, dispatch } = this.#client
-    const former = this.account
     const account = this.#askApp()
-    if (user === undefined && account === former) return
-    const isNewUser = account !== former && former !== undefined
-    if (isNewUser || (user ?? this.#user) !== (this.#user ?? user)) {
-      this.#claims = undefined
-      this.#endDoubt()
-    }
-    this.account = account
-    this.#user = user ?? this.#user
-    // A token that is not a JWT has no claims to compare, so `user` alone says whose it is.
-    if (user && account && !claimsOf(token.text)) this.#claims = undefined
-    else if (user !== undefined) this.#compare(this.#claims, token.claims, age)
+    if (user === undefined && account === this.account) return
+    const verdict = this.#judge(account, user)
+    if (verdict.rows === "withdrawn") this.#endDoubt()
+    if (verdict.rows === "doubted") this.#doubt(age)
     // A token that is on its way may be the former user's.
-    else if (isNewUser) token.refresh().catch(() => {})
-    this.#tell(user)
-    dispatch({ type: "user", user: user && this.#user, isNewUser })
+    if (verdict.isNewAccount && !verdict.hasToken) token.refresh().catch(() => {})
+    this.#tell(verdict)
+    dispatch({ type: "user", user: user && this.#owner.user, isNewUser: verdict.isNewAccount })
   }
 
-  /** Whether saved rows are not known to be this client's. Another token that is no JWT may be another user's. */
-  disowns({ account, claims }: Label): boolean {
-    const { token } = this.#client
+  /** The app is about to open a query whose rows depend on the user, and has no `user`. */
+  expectPersonalRows() {
+    if (this.#isPersonal) return
+    this.#isPersonal = true
+    if (this.#owner.identity !== undefined) this.#tell(this.#judge(this.account))
+  }
+
+  disowns(label: Label): boolean {
     this.identify()
-    if (account && this.account) return account !== this.account
-    return token.text !== undefined && claims !== undefined && claims !== token.claims
+    return disowns(this.#owner, label, this.#client.token)
+  }
+
+  /** Whether a query's rows from another position may be shown. */
+  vouchesFor(key: QueryKey, label: ResumeToken): boolean {
+    const { results, resume } = this.#client.core.state
+    return !this.isInDoubt && vouchesFor(this.#owner, label, isPersonal(key), results.size > 0 ? resume : undefined)
   }
 
   /** The core is about to go on from these rows, or else from any that it has copied. It drops another user's itself. */
   adopt(saved: Delta | undefined) {
     const { state } = this.#client.core
     const { user, claims } = (saved ?? state).resume
-    if ((!saved && state.results.size === 0) || user !== (this.#user ?? user)) return
-    this.#compare(claims, this.#claims ?? (claims || undefined))
+    if ((!saved && state.results.size === 0) || user !== (this.#owner.user ?? user)) return
+    this.#owner = { ...this.#owner, claims: this.#owner.claims ?? (claims || undefined) }
+    if (claims !== undefined && claims !== this.#owner.claims) this.#doubt(0)
   }
 
   /** The app says that its user may have changed. With no token and no `user`, only a cookie can tell. */
@@ -101,9 +114,12 @@ export class Ownership {
     clearTimeout(this.#watch)
   }
 
-  #compare(former: number | undefined, present: number | undefined, age = 0) {
-    this.#claims = present
-    if (former !== undefined && former !== present) this.#doubt(age)
+  #judge(account: string | undefined, user?: string): Verdict {
+    const { token } = this.#client
+    const sight = { account, user, token, isPersonal: this.#isPersonal, privateName: this.#privateName }
+    const verdict = judge(this.#owner, sight)
+    this.#owner = verdict.owner
+    return verdict
   }
 
   #doubt(age: number) {
@@ -144,7 +160,7 @@ export class Ownership {
       return this.account ?? Math.random().toString(36)
     } catch (error) {
       report(error)
-      return "user null"
+      return NOBODY
     }
   }
 }

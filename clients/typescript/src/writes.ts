@@ -11,7 +11,7 @@
 
 import type { Client } from "./api.js"
 import type { LiveClient } from "./client.js"
-import type { ClientParts } from "./device/attachment.js"
+import type { ClientParts } from "./parts.js"
 import type { Guess, Writes, WritesOptions } from "./writes/api.js"
 import { printJson } from "./writes/json.js"
 import { PendingWrites } from "./writes/pending.js"

@@ -97,7 +97,7 @@ const MUTANTS: Record<string, Patch[]> = {
   "users share kept queries": [
     ["kept.ts", "it.startsWith(this.session.owner + KEPT)", "it.includes(KEPT)"],
     ["kept.ts", "new Ledger(this.session.owner, 0)", "new Ledger(query.owner.split(KEPT)[0], 0)"],
-    ["queries.ts", "state && this.#isOwn(key, state.resume)", "state"],
+    ["queries.ts", "state && this.parts.ownership.vouchesFor(key, state.resume)", "state"],
   ],
   "a kept query resumes from the client's position": [
     ["core.ts", "startOf(query.key, state)", "startOf(query.key, Object.assign(state, { resume: this.state.resume }))"],

@@ -4,10 +4,10 @@
 // is the client's own. Nothing that it holds becomes exact without the engine: a kept query resumes like any other.
 
 import type { Client } from "../api.js"
-import type { QueryKey, ResumeToken } from "../delta.js"
-import type { ClientParts } from "../device/attachment.js"
+import type { QueryKey } from "../delta.js"
 import { copyOf } from "../growth.js"
-import { encode, isPersonal } from "../keys.js"
+import { encode } from "../keys.js"
+import type { ClientParts } from "../parts.js"
 import type { LocalRows, QueryCache } from "../query.js"
 import { resultKeys } from "../related.js"
 import type { State } from "../state.js"
@@ -69,7 +69,13 @@ export class CachedQueries implements QueryCache {
   closing(key: QueryKey) {
     const [kept, { state }] = [this.#present(), this.parts.core]
     const saved = state.results.get(key)?.saved
-    if (!saved || !kept?.session.isWriting || !this.#isOwn(key, state.resume) || key.includes(encode(PIN))) return
+    if (
+      !saved ||
+      !kept?.session.isWriting ||
+      !this.parts.ownership.vouchesFor(key, state.resume) ||
+      key.includes(encode(PIN))
+    )
+      return
     const changes = new Map(
       resultKeys(key, saved).map((part) => {
         const result = state.results.get(part)!
@@ -103,7 +109,7 @@ export class CachedQueries implements QueryCache {
     if (!want.isSought || overlay?.isLoading) return
     const states = (kept?.all ?? [])
       .sort((a, b) => Number(b.state?.resume.cursor ?? 0) - Number(a.state?.resume.cursor ?? 0))
-      .flatMap(({ key, state }) => (state && this.#isOwn(key, state.resume) ? state : []))
+      .flatMap(({ key, state }) => (state && this.parts.ownership.vouchesFor(key, state.resume) ? state : []))
     const rows = [core.state.seq, ...states]
     const basis = [...rows, overlay?.revision, this.#revision]
     const known = want.answers[Number(isRaw)]
@@ -167,18 +173,6 @@ export class CachedQueries implements QueryCache {
     if (isNew || (session?.isWriting && !this.#wasWriting)) void this.#kept?.list().then(() => this.#changed())
     this.#wasWriting = session?.isWriting ?? false
     return this.#kept
-  }
-
-  /** Whether rows with this label are known to be for the present user, with the present claims. */
-  #isOwn(key: QueryKey, { user, account, claims, cursor }: ResumeToken): boolean {
-    const { token, ownership, core } = this.parts
-    if (cursor === undefined || claims === 0 || ownership.isInDoubt || account !== ownership.account) return false
-    // A cookie can change unseen.
-    if (isPersonal(key) && !user && !account) return false
-    if (token.user !== undefined) return user === token.user && claims === ownership.label.claims
-    // Offline, the token may never come, and the app's `user` has said whose they are.
-    const { resume, results } = core.state
-    return results.size === 0 || (user === resume.user && claims === resume.claims)
   }
 
   #want(key: QueryKey, kept: Kept | undefined): Want {

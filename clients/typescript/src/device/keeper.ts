@@ -3,11 +3,13 @@
 
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
-import { claimsOf, hasSubject, outlastsRenewal, rightsOf } from "../identity.js"
+import { claimsOf, outlastsRenewal } from "../identity.js"
 import { isPersonal, isProxied, urlOf } from "../keys.js"
+import { NOBODY, type Verdict } from "../owner.js"
+import type { ClientParts, Publication } from "../parts.js"
 import { backOff, type Timer } from "../timing.js"
 import { type Author, authorOf, differences, isRestless, names } from "../writes/author.js"
-import type { Attachment, ClientParts, DeviceStore, Publication } from "./attachment.js"
+import type { Attachment, DeviceStore } from "./attachment.js"
 import type { Announcement } from "./messages.js"
 import { type Records, withTimeLimits } from "./records.js"
 import { type Device, ROWS, Session, sweep } from "./session.js"
@@ -53,17 +55,10 @@ export function keep(records: Records, options: DeviceStoreOptions, tabs?: Devic
 
 class Keeper implements Attachment {
   #session?: Session
-  /** The app's `user`, or else the token's claims. */
-  #identity?: string
-  /** Whom the last token named. */
-  #user?: string
   /** The end of all former sessions. */
   #ended: Promise<unknown> = Promise.resolve()
   /** The erasures that have failed, by the owner or the user whose rows are left. */
   readonly #owed = new Map<string, () => Promise<unknown>>()
-  /** Whether the rows may depend on a user whom neither `user` nor a JWT names, and what then stands for that user. */
-  #isNameless = false
-  readonly #privateName = `${Math.random()}`
   #hasWarned = false
   /** The last session, if it ended only because the user's claims changed. Signing out must still erase it. */
   #former?: Session
@@ -103,11 +98,7 @@ class Keeper implements Attachment {
   opening(key: QueryKey) {
     const { user } = this.client.options
     if (!user && isProxied(key)) throw new TypeError(NEEDS_USER)
-    // While there is no token, either nobody is signed in, or a gateway adds one by a cookie.
-    if (!user && isPersonal(key) && !this.#isNameless) {
-      this.#isNameless = true
-      if (this.#identity !== undefined) this.identify()
-    }
+    if (!user && isPersonal(key)) this.client.ownership.expectPersonalRows()
     if (isProxied(key) && this.device.tabs && !/^(\/|https?:)/i.test(urlOf(key))) {
       throw new TypeError("another tab may fetch this query, so its `url` must begin with / or be a whole URL")
     }
@@ -118,24 +109,17 @@ class Keeper implements Attachment {
     this.#session?.tabs?.changed()
   }
 
-  identify(user?: string) {
-    const { ownership, token } = this.client
-    if (this.#isClosed) return
-    const identity = ownership.account ?? this.#identityOf(token.text)
-    // A session erases other users' rows, and `user` cannot wait for the sign-in library as `token` can.
-    if (identity === "user null" && this.#identity === undefined && token.answers === 0) return
-    const [former, bound] = [this.#user, this.#session?.user]
-    this.#user = user ?? former
-    const isOther = identity !== this.#identity
-    this.#identity = identity
-    if (isOther && !ownership.account && user === former && hasSubject(token.text)) this.#changeClaims()
-    else if (isOther) {
-      this.#binding = { since: Date.now(), misses: token.misses, isSwitch: this.#binding !== undefined }
+  identify({ former: { user: former }, owner: { identity, user: named }, hasToken, identity: change }: Verdict) {
+    if (this.#isClosed || identity === undefined) return
+    const [user, bound] = [hasToken ? named : undefined, this.#session?.user]
+    if (change === "claims") this.#changeClaims()
+    else if (change) {
+      this.#binding = { since: Date.now(), misses: this.client.token.misses, isSwitch: this.#binding !== undefined }
       this.#changeUser(identity)
     }
-    if (user !== undefined) this.#takeToken(this.#user!)
+    if (hasToken) this.#takeToken(this.#user!)
     if (former && former !== this.#user) this.#signOut(former)
-    else if (isOther && bound && identity === "user null") this.#signOut(bound)
+    else if (change && bound && identity === NOBODY) this.#signOut(bound)
     if (user && (user !== former || bound === undefined) && user === this.#binding?.user) {
       if (!this.#isClosed) this.#announcements?.postMessage({ type: "signed in", user })
     }
@@ -185,13 +169,16 @@ class Keeper implements Attachment {
     await this.erased()
   }
 
-  /** No other tab and no later visit may be given the rows of a user whom nothing names. */
-  #identityOf(token: string | undefined): string {
-    return (token ? !claimsOf(token) : this.#isNameless) ? this.#privateName : rightsOf(token)
+  get #identity(): string | undefined {
+    return this.client.ownership.owner.identity
+  }
+
+  get #user(): string | undefined {
+    return this.client.ownership.owner.user
   }
 
   #warnIfNameless() {
-    if (this.#hasWarned || this.#identity !== this.#privateName || this.client.core.state.results.size === 0) return
+    if (this.#hasWarned || !this.client.ownership.isNameless || this.client.core.state.results.size === 0) return
     this.#hasWarned = true
     this.client.report(new TypeError(`there is no JWT, so ${NEEDS_USER}`))
   }

@@ -2,8 +2,8 @@
 
 import type { QueryKey, RowKey } from "../delta.js"
 import { claimsOf } from "../identity.js"
+import type { Publication } from "../parts.js"
 import type { Changes, Edit, State } from "../state.js"
-import type { Publication } from "./attachment.js"
 import { type Failure, isHidden, type Report, type Request } from "./messages.js"
 import type { Session } from "./session.js"
 

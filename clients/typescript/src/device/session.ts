@@ -2,8 +2,8 @@
 // another tab. Without tabs it always leads.
 
 import type { QueryKey } from "../delta.js"
+import type { ClientParts, Publication } from "../parts.js"
 import type { Author } from "../writes/author.js"
-import type { ClientParts, Publication } from "./attachment.js"
 import { Ledger, type Saved } from "./format.js"
 import type { Announcement } from "./messages.js"
 import { erase, type Records } from "./records.js"

@@ -4,7 +4,7 @@
 // No row depends on there being only one leader. Each is a whole client, and whatever it sends or saves is exact.
 
 import type { QueryKey } from "../delta.js"
-import type { Publication } from "./attachment.js"
+import type { Publication } from "../parts.js"
 import { Follower } from "./follower.js"
 import { Leader } from "./leader.js"
 import { type Notice, PROTOCOL } from "./messages.js"

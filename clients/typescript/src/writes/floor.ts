@@ -4,7 +4,7 @@
 //
 // A restore of Postgres begins another history, in which that position means nothing. The floor is then dropped.
 
-import type { ClientParts } from "../device/attachment.js"
+import type { ClientParts } from "../parts.js"
 import type { Timer } from "../timing.js"
 import type { Author } from "./author.js"
 import type { Outbox } from "./outbox.js"

@@ -1,10 +1,10 @@
 // Which of a token's claims may say in which organization its user acts. No claim's name can tell, so the engine names those
 // that its shapes use, and the app adds any others. While neither can say, every claim counts.
 
-import type { ClientParts } from "../device/attachment.js"
 import { isVolatile } from "../identity.js"
 import { isPersonal, isProxied } from "../keys.js"
 import { lenientJson } from "../pages.js"
+import type { ClientParts } from "../parts.js"
 import { describe } from "../protocol.js"
 import { sleep } from "../timing.js"
 import type { WritesOptions } from "./api.js"

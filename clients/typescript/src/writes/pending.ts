@@ -5,8 +5,8 @@
 
 import type { Client } from "../api.js"
 import type { QueryKey } from "../delta.js"
-import type { ClientParts } from "../device/attachment.js"
 import type { Records } from "../device/records.js"
+import type { ClientParts } from "../parts.js"
 import { type Guesses, listen, type Overlay } from "../query.js"
 import type { Results, Rows } from "../results.js"
 import type { State } from "../state.js"

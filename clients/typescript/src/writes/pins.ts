@@ -4,8 +4,8 @@
 // A pin is a hidden query by primary key. It is saved like any other, so it also carries the row over a reload.
 
 import type { QueryKey, RowKey } from "../delta.js"
-import type { ClientParts } from "../device/attachment.js"
 import { withParameters } from "../keys.js"
+import type { ClientParts } from "../parts.js"
 import type { LiveQuery } from "../query.js"
 import { sleep } from "../timing.js"
 import { print } from "../values.js"

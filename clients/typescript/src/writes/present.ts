@@ -3,8 +3,8 @@
 // Without the option `user`, the token says both. With it there may be no token, as after a start offline, and the next may
 // be that of somebody who has signed in in another tab. So the store remembers whom each `user`'s last token named.
 
-import type { ClientParts } from "../device/attachment.js"
 import { hasSubject, rightsOf } from "../identity.js"
+import type { ClientParts } from "../parts.js"
 import type { WritesOptions } from "./api.js"
 import { type Author, authorOf, isOutdated, isSameUser, names } from "./author.js"
 import { Hold } from "./holds.js"

@@ -2,8 +2,8 @@
 
 import type { Client, Query } from "../api.js"
 import type { TextRow } from "../delta.js"
-import type { ClientParts } from "../device/attachment.js"
 import { lenientJson } from "../pages.js"
+import type { ClientParts } from "../parts.js"
 import type { State } from "../state.js"
 import type { Timer } from "../timing.js"
 import type { WritesOptions } from "./api.js"
