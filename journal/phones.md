@@ -26,6 +26,13 @@ Resuming inside a transaction would need a new kind of offset on every path. A f
 
 The store reads its head, then the queries that are open or small, shows those, and then reads everything. Leaving a large query on the disk until it is opened would give one store two positions. So the first screen no longer waits for the other rows, but the connection still does.
 
+These are milliseconds of CPU from `createClient` until a saved query of 500 rows is ready, in Node 20 with `node-sqlite3-wasm` in memory, on a busy machine. The two builds ran alternately, five times each. Hermes was not measured.
+
+| other rows saved | `4bf6f264` | now |
+|--:|--:|--:|
+| none | 4 to 20 | 3 to 18 |
+| 75,000 | 326 to 608 | 4 to 14 |
+
 ## Closed queries
 
 Each kept query is a small store of its own, under an owner whose name has its key, times and size.
@@ -39,4 +46,4 @@ The cache decides nothing about whose rows are whose. It writes under the sessio
 
 ## Not done
 
-Whose data a client holds is still decided in `ownership.ts`, `token.ts`, `device/keeper.ts` and `writes/present.ts`, and not by one reducer.
+`owner.ts` is now the one reducer that says whose *rows* a client holds, and under which identity they are saved. The store's keeper still binds an identity to the first user whom a token names, and groups tabs. Whose *writes* they are is still decided apart, in `writes/present.ts`. The type imports that tie most files into one circle are not cut.

@@ -1,6 +1,7 @@
 // Closed queries that stay on the device, and queries that are answered there. SEED and SEEDS choose other runs.
 
 import assert from "node:assert/strict"
+import { readFileSync } from "node:fs"
 import { test } from "node:test"
 import { type CacheOptions, createCache } from "../src/cache.js"
 import { KEPT } from "../src/device/session.js"
@@ -303,6 +304,14 @@ phoneStory("kept rows are not shown under other claims of the same `user`", asyn
   await phone.start({}, options)
   world.queries.clear()
   assert.equal(await phone.shows(), "loading ")
+})
+
+phoneStory("what the first build with a cache has kept opens whole", async (phone, world) => {
+  const recorded = JSON.parse(readFileSync(new URL("recorded/kept-1.json", import.meta.url), "utf8"))
+  phone.records.byOwner.set(recorded.owner, new Map(Object.entries(recorded.records)))
+  await phone.start()
+  world.client.pause()
+  assert.equal(await phone.shows(), "cached 1,2,3,4")
 })
 
 phoneStory("nothing is kept for a user whom only a cookie names", async (phone, world) => {

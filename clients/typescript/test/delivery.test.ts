@@ -39,8 +39,8 @@ function breakable({ browser: { records } }: Delivery, { random }: World): (call
   }
 }
 
-/** Returns how many saved writes were applied. */
-async function writeAtRandom(delivery: Delivery, world: World): Promise<number> {
+/** Returns how many saved writes were applied. A phone also polls, keeps closed queries, and is paused. */
+async function writeAtRandom(delivery: Delivery, world: World, isPhone = false): Promise<number> {
   const [{ random, clock }, { pages, browser }] = [world, delivery]
   const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
   const breakStore = breakable(delivery, world)
@@ -50,7 +50,10 @@ async function writeAtRandom(delivery: Delivery, world: World): Promise<number> 
   let [cookie, hasNetwork] = [SESSIONS[0]!, true]
   function open() {
     const [{ sub }, token] = [cookie, async () => (hasNetwork ? tokenFor(cookie) : offline())]
-    return delivery.open(cookie, hasCookie ? { user: () => sub, token } : {})
+    const options = hasCookie ? { user: () => sub, token } : {}
+    const page = delivery.open(cookie, isPhone && random(2) ? { ...options, transport: "poll" } : options)
+    if (isPhone) page.tab.script.createCache(page.tab.client)
+    return page
   }
   const sessions = SESSIONS.filter(({ company }) => !hasCookie || !company)
   const inPage = (action: (page: Page) => unknown) => () => {
@@ -86,6 +89,14 @@ async function writeAtRandom(delivery: Delivery, world: World): Promise<number> 
     () => breakStore(random(2) ? [] : ["read", "owners", "write", "commit"].filter(() => random(2))),
     () => (random(3) ? delivery.promoteStandby() : delivery.cutOffStandby()),
   ]
+  const glance = ({ tab: { client } }: Page) => {
+    const query = client.query("least", { local: true })
+    setTimeout(() => query.close(), random(1000))
+  }
+  const controls = (["pause", "resume", "resume", "reconnect"] as const).map((it) =>
+    inPage(({ tab }) => tab.client[it]()),
+  )
+  if (isPhone) actions.push(...controls, inPage(glance))
   open()
   for (let steps = 0; steps < 200; steps++) await any(actions)!()
 
@@ -115,6 +126,14 @@ test("each saved write is applied once, in order and as its author, unless it is
   }
   t.diagnostic(`${applied} saved writes were applied`)
   assert(applied > 8 * COUNT)
+})
+
+test("so it is on a phone", async () => {
+  const script = await scriptWith()
+  for (const seed of seeds.slice(0, COUNT / 3)) {
+    const failed = (cause: unknown) => Promise.reject(new Error(`seed ${seed} failed`, { cause }))
+    await deliver(seed, script, (delivery, world) => writeAtRandom(delivery, world, true)).catch(failed)
+  }
 })
 
 /** Each fault, and what the judge must say of it. */

@@ -98,7 +98,7 @@ export const MISHAPS: Record<string, Mishap> = {
     await page.clock.fastForward(35_000)
     await says(page, "live")
     await page.evaluate("navigator.serviceWorker.ready")
-    await keeps(page, "typed")
+    await keeps(page, "=typed")
     await page.context().setOffline(true)
     await page.reload()
     await loaded(page)
@@ -125,6 +125,7 @@ export const MISHAPS: Record<string, Mishap> = {
   async "offline, a search has a new task, and one that is renamed and moved, and the switch holds for every tab"(page, open) {
     await open("&search=zebra")
     await loaded(page)
+    await keeps(page, "comments")
     const other = await page.context().newPage()
     await other.goto(page.url())
     await loaded(other)
@@ -176,15 +177,15 @@ export const MISHAPS: Record<string, Mishap> = {
   },
 }
 
-/** Waits until the device has kept a closed query for this task, and saved the open ones. */
-async function keeps(page: Page, id: string) {
+/** Waits until the device has kept a closed query whose key has this text. */
+async function keeps(page: Page, text: string) {
   const read = `new Promise((resolve) => {
     indexedDB.open("sharedview default").onsuccess = ({ target: { result } }) => {
       result.transaction("records").objectStore("records").getAllKeys().onsuccess = ({ target }) => resolve(String(target.result))
       result.close()
     }
   })`
-  while (!`${await page.evaluate(read)}`.includes(`=${id}`)) await page.waitForTimeout(100)
+  while (!`${await page.evaluate(read)}`.includes(text)) await page.waitForTimeout(100)
 }
 
 export async function checkMishaps(browser: Browser, url: string, database: Client) {

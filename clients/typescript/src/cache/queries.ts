@@ -136,7 +136,7 @@ export class CachedQueries implements QueryCache {
     }
     // The engine's rows take the place of the kept ones, and its refusal does too.
     for (const query of kept?.session.isWriting ? kept.all : []) {
-      if (core.status(query.key) !== "loading") kept!.drop(query)
+      if (core.status(query.key) !== "loading" && query !== this.#checked) kept!.drop(query)
     }
     if (this.#wants.size === 0) this.#held = undefined
     if (!this.#isLive) {
@@ -233,7 +233,10 @@ export class CachedQueries implements QueryCache {
       const query = this.parts.host.open(due.key, true, 0)
       await Promise.race([query.ready.catch(() => {}), sleep(CHECK_PATIENCE, ended.signal)])
       ended.abort()
+      const isAnswered = this.parts.core.status(due.key) !== "loading"
+      // The new copy is written first, so that closing the page never leaves neither.
       query.end(0)
+      if (isAnswered) kept.drop(due)
       this.#checked = undefined
       pause = Math.max(CHECK_PAUSE, 4 * Math.min(since(began), CHECK_PATIENCE))
     }
