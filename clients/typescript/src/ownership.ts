@@ -18,7 +18,7 @@ export class Ownership {
   readonly #tell: (verdict: Verdict) => void
   #owner: Owner = {}
   #isPersonal = false
-  readonly #privateName = `${Math.random()}`
+  readonly #privateName: string
   /** There is one while the rows are in doubt. A further change does not put it off. */
   #deadline?: Timer
   #watch?: Timer
@@ -27,6 +27,9 @@ export class Ownership {
   constructor(client: Omit<ClientParts, "ownership">, tell: (verdict: Verdict) => void) {
     this.#client = client
     this.#tell = tell
+    const { store } = client.options
+    // Only a device's store has a use for an identity.
+    this.#privateName = store && "attach" in store ? `${Math.random()}` : ""
   }
 
   get owner(): Owner {
