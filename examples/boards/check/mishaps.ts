@@ -177,15 +177,20 @@ export const MISHAPS: Record<string, Mishap> = {
   },
 }
 
-/** Waits until the device has kept a closed query whose key has this text. */
+/** Waits until the device has kept a closed query whose key has this text, and has saved the open ones without it. */
 async function keeps(page: Page, text: string) {
   const read = `new Promise((resolve) => {
     indexedDB.open("sharedview default").onsuccess = ({ target: { result } }) => {
-      result.transaction("records").objectStore("records").getAllKeys().onsuccess = ({ target }) => resolve(String(target.result))
+      const records = result.transaction("records").objectStore("records")
+      const [keys, texts] = [records.getAllKeys(), records.getAll()]
+      texts.onsuccess = () => resolve(keys.result.flatMap(([owner, name], at) => (name === "head" ? [[owner, texts.result[at]]] : [])))
       result.close()
     }
   })`
-  while (!`${await page.evaluate(read)}`.includes(text)) await page.waitForTimeout(100)
+  for (; ; await page.waitForTimeout(100)) {
+    const owners = (await page.evaluate<[string, string][]>(read)).filter(([, head]) => head.includes(text))
+    if (owners.length > 0 && owners.every(([owner]) => owner.includes("\nkept "))) return
+  }
 }
 
 export async function checkMishaps(browser: Browser, url: string, database: Client) {
