@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::scope_reader::ScopeReader;
 use crate::front::Front;
-use crate::narrowed::{Narrowed, Stop};
+use crate::narrowed::{Left, Narrowed, Stop};
 use crate::refusal::Refusal;
 use crate::requests::{Answer, PageWanted, Reply, Request, SyncPage};
 use crate::shared::{Shared, Weights};
@@ -43,8 +43,8 @@ impl Client {
         Client { front, shared, narrowed: None, tab: None, user: 0 }
     }
 
-    pub fn narrowed_by(mut self, narrowed: Narrowed) -> Client {
-        self.narrowed = Some(Arc::new(narrowed));
+    pub fn narrowed_by(mut self, narrowed: Arc<Narrowed>) -> Client {
+        self.narrowed = Some(narrowed);
         self
     }
 
@@ -167,8 +167,8 @@ impl Client {
         let (reader, mut memory) =
             (ScopeReader::new(self, narrowed, Priority::FirstSync), self.memory(false));
         let Opened { rows, more } = narrowed.lens.open(&reader, (at, after), &mut memory).await?;
-        *narrowed.opened.lock() =
-            (self.plan().window.is_some() || narrowed.lens.has_relations()).then(|| Box::new((at, memory)));
+        *narrowed.left.lock() = (self.plan().window.is_some() || narrowed.lens.has_relations())
+            .then(|| Box::new(Left { quiet: at..=at, memory }));
         Ok(SyncPage { at, rows, more })
     }
 

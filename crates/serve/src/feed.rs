@@ -48,6 +48,8 @@ pub struct Feed {
     catching_up: Option<Answer<CaughtUp>>,
     /// What its lens remembers at `progress`. It is set exactly if the query is [narrowed](crate::narrowed).
     memory: Option<Memory>,
+    /// It has had no event after this position.
+    quiet_since: Position,
 }
 
 /// Some events that follow a feed's place, and where they lead.
@@ -78,6 +80,7 @@ impl Feed {
         let memory = client.narrowed.as_ref().map(|_| client.memory(true));
         Feed {
             client,
+            quiet_since: progress.begun(),
             progress,
             head,
             is_current,
@@ -92,8 +95,9 @@ impl Feed {
     /// See `Subscription::follow_to_send`.
     pub(crate) fn only_to_send(mut self) -> Feed {
         if let Some(narrowed) = &self.client.narrowed {
-            let opened = narrowed.opened.lock().take().filter(|it| Progress::Through(it.0) == self.progress);
-            self.memory = Some(opened.map_or_else(|| self.client.memory(false), |it| it.1));
+            let left = narrowed.left.lock().take_if(|it| it.quiet.contains(&self.quiet_since));
+            left.iter().for_each(|left| self.progress = Progress::Through(*left.quiet.end()));
+            self.memory = Some(left.map_or_else(|| self.client.memory(false), |it| it.memory));
         }
         self
     }
@@ -195,6 +199,7 @@ impl Feed {
     /// Goes on after a position, through which its client has been sent every event by way of a [fork](Feed::fork).
     pub fn skip_to(&mut self, position: Position) {
         self.progress = self.progress.clone().max(Progress::Through(position));
+        self.quiet_since = self.progress.begun();
         self.memory = self.memory.as_ref().map(Memory::blank);
     }
 
@@ -273,6 +278,7 @@ impl Feed {
             self.drained_at = None;
         }
         let Step { events, reached, is_newest } = step?;
+        self.note_events(&events);
         (self.is_current, self.progress) = (is_newest && reached.complete() >= self.head, reached);
         Some((events, is_newest))
     }
@@ -414,9 +420,14 @@ impl Feed {
         Ok(Step { events, reached, is_newest: is_current })
     }
 
+    fn note_events(&mut self, events: &[Event]) {
+        self.quiet_since = events.last().map_or(self.quiet_since, |last| last.candidate.position);
+    }
+
     fn pass(&mut self, Step { events, reached, is_newest: current }: Step) -> Chunk {
         assert!(reached >= self.progress, "a feed never goes back");
         (self.progress, self.is_current) = (reached, current);
+        self.note_events(&events);
         Chunk { events, through: (!self.is_inside_transaction()).then(|| self.progress.complete()), current }
     }
 }

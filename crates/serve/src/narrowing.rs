@@ -13,6 +13,7 @@ use sv_limits::Class;
 use sv_query::{AccessPath, Digest, Shape};
 
 use crate::client::Client;
+use crate::feed::Feed;
 use crate::kept_shape::KeptShape;
 use crate::narrowed::{Host, Narrowed, Stop, count};
 use crate::planner::Planned;
@@ -34,14 +35,16 @@ impl Serve {
         (shape, name): (&Shape, Digest),
         kept: Option<&KeptShape>,
     ) -> Result<Option<Subscription>, Refusal> {
-        let Some(scope) = shape.scope() else { return Ok(None) };
         let front = self.front();
         if front.registry.read().find_on(name, &Paths::Best).is_some() {
             return Ok(None);
         }
         self.health()?;
         front.refuse_withdrawn(shape)?;
-        let mut way = "overtaken";
+        if let Some(client) = self.unpark(name) {
+            return Ok(Some(Subscription::new(client)));
+        }
+        let (Some(scope), mut way) = (shape.scope(), "overtaken") else { return Ok(None) };
         for _ in 0..ATTEMPTS {
             match self.derive(host, (shape, name, kept), &scope).await {
                 Ok(None) => continue,
@@ -56,6 +59,19 @@ impl Serve {
         }
         count(way);
         Ok(None)
+    }
+
+    /// Lets a feed's query linger, if it is derived. The feed can go on, though it has forgotten its window.
+    pub fn park(&self, feed: &mut Feed) {
+        feed.park(self.parked());
+    }
+
+    fn unpark(&self, name: Digest) -> Option<Client> {
+        let (narrowed, scope) =
+            self.parked().take(name).filter(|(narrowed, _)| narrowed.own.get().is_none())?;
+        let client = Client::new(self.front().clone(), scope).narrowed_by(narrowed);
+        self.front().has_arrival.store(true, Relaxed);
+        (client.is_open().is_ok() && !client.is_outdated()).then_some(client)
     }
 
     /// It is `None` if the catalog has changed meanwhile.
@@ -103,13 +119,14 @@ impl Serve {
             lens: Lens::bind(form.plan.clone(), params, scope.shared.plan.clone())?,
             form,
             shape: kept,
+            name,
             scope_name,
             chosen_at: revised_at.0.into(),
             weights: Default::default(),
-            opened: Default::default(),
+            left: Default::default(),
             own: Default::default(),
         };
-        Ok(Some(scope.narrowed_by(narrowed)))
+        Ok(Some(scope.narrowed_by(Arc::new(narrowed))))
     }
 
     /// A resumed channel's queries come together, so one that has no key may have just asked the driver for the scope.

@@ -16,7 +16,7 @@ use crate::front::{Front, PATIENCE};
 use crate::kept_shape::KeptShape;
 use crate::lag::{Lag, Overload, Stall};
 use crate::named_shapes::{ShapesJudge, WITHDRAWN};
-use crate::narrowed::Host;
+use crate::narrowed::{Host, Parked};
 use crate::node::Node;
 use crate::refusal::Refusal;
 use crate::registry::{Paths, name_of};
@@ -84,6 +84,10 @@ impl Serve {
     /// worker, but then each change wakes a second thread.
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
         self.own().runtime.spawn(task)
+    }
+
+    pub(crate) fn parked(&self) -> &Parked {
+        &self.own().parked
     }
 
     pub fn arrivals(&self) -> &Arrivals {

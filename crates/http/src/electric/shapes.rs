@@ -329,7 +329,7 @@ impl Shapes {
     ) -> Result<Answer, Refusal> {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
         let (expiry, dialect) = (continuation.expiry.map(|it| it.0), continuation.dialect());
-        let mut feed = subscription.follow(after);
+        let mut feed = subscription.follow_to_send(after);
         if mode == Mode::Events {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
             // status.
@@ -374,6 +374,9 @@ impl Shapes {
             mode == Mode::CatchUp && !wants_only_changes && grant.is_none_or(|grant| grant.metered.is_none());
         if may_refetch && !chunk.current && Box::pin(subscription.is_refetch_cheaper(&chunk)).await {
             return Err(Refusal::Refetch("too_far_behind"));
+        }
+        if chunk.through.is_some() {
+            self.serve.park(&mut feed);
         }
         // Some client libraries show their rows after every live response, and others only at an `up-to-date`.
         // Ending every long poll with one makes them all show the same states.

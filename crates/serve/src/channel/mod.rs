@@ -504,6 +504,13 @@ impl<S: ChannelShape> Channel<S> {
     }
 }
 
+impl<S: ChannelShape> Drop for Channel<S> {
+    fn drop(&mut self) {
+        self.resting.wake(|_| true, |slot| self.slots.push(slot));
+        self.slots.iter_mut().for_each(|slot| slot.park(&self.serve));
+    }
+}
+
 fn insert_by_id<S: ChannelShape>(slots: &mut Slots<S>, slot: Box<Slot<S>>) {
     slots.insert(slots.partition_point(|other| other.id < slot.id), slot);
 }

@@ -343,6 +343,12 @@ impl<S: ChannelShape> Slot<S> {
         (is_idle && self.standing == Standing::Member).then_some(feed)
     }
 
+    pub fn park(&mut self, serve: &Serve) {
+        if let Source::Feed(feed) = &mut self.source {
+            serve.park(feed);
+        }
+    }
+
     /// [`Feed::pass_over`], for a slot that has been idle.
     pub fn pass_over(&mut self, position: Position) {
         let Source::Feed(feed) = &mut self.source else { unreachable!("an idle slot has its feed") };

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use sv_engine::{Event, Progress};
 use sv_lens::{Advanced, Guard};
-use sv_model::{Position, Priority};
+use sv_model::{Position, Priority, planted};
 
 use super::{Feed, Step};
 use crate::client::ScopeReader;
-use crate::narrowed::{Narrowed, Stop};
+use crate::narrowed::{Left, Narrowed, Parked, Stop};
 use crate::refusal::Refusal;
 
 /// The most that a lens does in one call that cannot pause, in the engine's units.
@@ -71,6 +71,17 @@ impl Feed {
             .as_ref()
             .filter(|_| self.live_position().is_some() && self.due().is_none())?;
         narrowed.is_open(&self.client.shared).is_ok().then(|| narrowed.lens.guard())
+    }
+
+    /// Leaves what its lens remembers for the query's next feed.
+    pub(crate) fn park(&mut self, parked: &Parked) {
+        if let (Some(narrowed), Some(memory)) = (&self.client.narrowed, &mut self.memory) {
+            let quiet_since =
+                if planted!("parked-lens-skips-events") { Position(0) } else { self.quiet_since };
+            let left = Left { quiet: quiet_since..=self.progress.complete(), memory: memory.take() };
+            *narrowed.left.lock() = Some(Box::new(left));
+            parked.keep(narrowed.clone(), self.client.shared.clone());
+        }
     }
 
     /// The feed of its whole scope, at the same place.

@@ -5,8 +5,10 @@
 //! with the query's own subscription, which gives the same stream.
 
 mod audiences;
+mod parked;
 mod tallies;
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
@@ -19,13 +21,14 @@ use sv_model::Position;
 use sv_query::Digest;
 
 pub(crate) use self::audiences::Audiences;
+pub(crate) use self::parked::Parked;
 pub(crate) use self::tallies::Tallies;
 use crate::forms::Form;
 use crate::kept_shape::KeptShape;
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::refusal::Refusal;
-use crate::registry::{Paths, name_of};
+use crate::registry::Paths;
 use crate::shared::{Shared, Weights};
 
 /// What all of a worker's narrowed queries share.
@@ -41,18 +44,26 @@ pub(crate) struct Narrowed {
     pub lens: Lens,
     pub form: Arc<Form>,
     pub shape: KeptShape,
+    pub name: Digest,
     pub scope_name: Digest,
     /// These four are as in a [`Shared`].
     pub identity: Identity,
     pub paths: u64,
     pub chosen_at: AtomicU64,
     pub weights: Weights,
-    /// What the last first sync left for the feed that follows it, and the position of that.
-    pub opened: Mutex<Option<Box<(Position, Memory)>>>,
+    pub left: Mutex<Option<Box<Left>>>,
     /// Its own subscription, once the lens has given up.
     pub own: OnceLock<Arc<Shared>>,
     pub _seat: Option<Arc<()>>,
     pub _charge: Charge,
+}
+
+/// What a first sync or a feed has left for the next feed.
+pub(crate) struct Left {
+    /// The query has no event after the first of these positions, up to the last.
+    pub quiet: RangeInclusive<Position>,
+    /// It is that of the last.
+    pub memory: Memory,
 }
 
 /// Why a lens has no answer.
@@ -127,7 +138,7 @@ impl Narrowed {
             self.host.audiences.note_large(self.scope_name);
         }
         let (Host { node, planner, .. }, shape) = (&*self.host, self.shape.shape());
-        let name = name_of(&shape);
+        let name = self.name;
         let known = node.registry.read().find_on(name, &Paths::Exactly(self.paths));
         let own = match known {
             None => planner.subscribe_on(self.paths, name, &shape).await?,

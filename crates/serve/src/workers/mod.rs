@@ -30,7 +30,7 @@ use crate::common::Common;
 use crate::config::Config;
 use crate::driver;
 use crate::front::Front;
-use crate::narrowed::{Audiences, Host, Tallies};
+use crate::narrowed::{Audiences, Host, Parked, Tallies};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::shared_log::{Heard, SharedLog};
@@ -47,6 +47,8 @@ pub(crate) struct Worker {
     pub host: Arc<Host>,
     pub snapshots: Arc<SourceSnapshots>,
     pub arrivals: Arrivals,
+    /// They refer to the host, which therefore cannot have them.
+    pub parked: Arc<Parked>,
     pub runtime: Handle,
     _tasks: JoinSet<Infallible>,
     /// Its thread ends when this is dropped.
@@ -142,10 +144,13 @@ impl Workers {
         tasks.spawn_on(rounds::run(node.scheduler.clone()), &runtime);
         tasks.spawn_on(node.front.clone().keep_hearing(), &runtime);
         tasks.spawn_on(snapshots.clone().run(node.front.clone()), &runtime);
+        let parked = Arc::<Parked>::default();
+        tasks.spawn_on(parked.clone().sweep(node.config.linger), &runtime);
         let (number, planner) = (node.number, Planner::new(node.clone()));
         let tallies = Tallies::new(&node.config.account, &node.config.tuning);
         let host = Arc::new(Host { node, planner, audiences: Audiences::default(), tallies });
-        let worker = Worker { host, snapshots, arrivals: Arrivals::new(), runtime, _tasks: tasks, thread };
+        let worker =
+            Worker { host, snapshots, parked, arrivals: Arrivals::new(), runtime, _tasks: tasks, thread };
         self.all[number].get_or_init(|| Arc::new(worker));
     }
 

@@ -192,3 +192,24 @@ async fn queries_that_rest_in_a_channel_hear_of_a_row_that_comes_or_goes_and_sha
         assert!(Arc::ptr_eq(&changes[0].events()[0].candidate, &changes[1].events()[0].candidate));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_window_whose_client_comes_back_is_read_again_only_if_the_client_lacks_what_it_was_sent() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    world.commit((10..20).map(|task| put(TASKS, task, 7, 1)));
+    let serve = world.serve(Config { cached_row_bytes: 0, ..with_lenses() }).await;
+    let list = || screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2");
+    let (_, mut feed) = open(&list().await).await;
+    let (gone, come) = (Operation::Delete, Operation::Insert);
+    let first = world.commit([put(TASKS, 9, 7, 1)]);
+    changes_through(&mut feed, first).await.unwrap();
+    let second = world.commit([put(TASKS, 8, 7, 1)]);
+    for reads in [0, 1] {
+        serve.park(&mut feed);
+        feed = list().await.follow_to_send(first);
+        world.0.lock().reads = 0;
+        assert_eq!(changes_through(&mut feed, second).await.unwrap(), [(come, 8), (gone, 10)]);
+        assert_eq!(world.0.lock().reads, reads);
+    }
+}
