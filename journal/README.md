@@ -44,7 +44,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Promotions](promotions.md): the proof of continuity needs no timeline, but a slot stops being a lock, so the saved log names its server.
 - [A crash that cannot be located](unlocated-crash.md): a node that was ahead proves its own history, so the epoch goes on.
 - [Failover](ingest-failover.md): one slot that is handed over, and not a slot for each ingester.
-- [Taking over during an election](takeover.md): a standby goes on from the end that it remembers, under the old leader's lease.
+- [Taking over during an election](takeover-in-an-election.md): a standby goes on from the end that it remembers, under the old leader's lease.
 - [The log](log.md): broadcast first and save alongside, so that no reader waits for JetStream.
 - [Formats that can grow](formats.md): fields have names, except inside the long lists, and what cannot be read is never taken for lost.
 - [One build at a time](one-build-at-a-time.md): all nodes stop for this upgrade, and what was stored must open whole.
@@ -194,6 +194,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Screens at `73920182`](screens-at-73920182.md): the row cache and shared plans save 5% of the cores, first syncs are slower, and no size passes.
 - [Lenses](lenses.md): narrowed queries are derived from their named shape's subscription, exactly. They lost until plans were shared.
 - [Narrowed queries in large tenants](large-tenants.md): gaps for large moves, tallies that readers keep, and what a support desk costs.
+- [What one narrowed query costs](resting-lenses.md): a lens rests with its scope, is planned once, and lingers for its client.
 - [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.
 - [Filters by a related row](related-filters.md): a client's subquery is the named shape's own filter, with the client's conditions tested last.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
