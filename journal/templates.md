@@ -67,7 +67,9 @@ Lexing the named shape's filter for each page's `rule` was a surprise: 7.4% of a
 - A debug build plans each query that a template has answered, and compares the two. So do all the simulations.
 - [A random test](../crates/query/tests/query/recipes.rs) gives each text 16 sets of awkward values, with claims, narrowing, windows, aggregates and relations. Every recipe that accepts a set must agree with planning. It passed on 15,000 texts.
 - Each of 22 checks in the recorder was switched off in turn, in a scratch copy. The first tests noticed 17. Fixed cases were added for the other five: the bounds on a list, on the parameters' bytes and on the constants' bytes, a trimmed item, and a route with the keys of a path. The test that was meant for the bounds had passed because its recipes gave up for other reasons. The bounds on a filter's weight and on an aggregate's lists, and the check of `_` in `SQL_ASCII`, have no such test.
-- The planted bug `template-outlives-its-catalog` is caught by one seed of `streams` in two.
+- The planted bug `template-outlives-its-catalog` is caught by one seed of `screens` in three.
+
+A text with no values gets no template. Until that was so, each shape with inline constants left its plan behind, and a further subscription cost 10 KB in place of 2.
 
 ## What is left
 

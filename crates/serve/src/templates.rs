@@ -119,6 +119,10 @@ impl Templates {
         recipes: Vec<Recipe>,
         (epoch, leased_until): (Epoch, Instant),
     ) {
+        // Only the very same shape could use it, and that finds its subscription without a plan.
+        if shape.params.is_empty() && shape.narrowing.is_none() && shape.relations.is_empty() {
+            return;
+        }
         let (Planned { plan, catalog, revised_at, .. }, text) = (planned, shape.text());
         let present = Present { epoch, catalog, now: Instant::now() };
         let only_user = Vec::from_iter(user_of(shape).cloned());
