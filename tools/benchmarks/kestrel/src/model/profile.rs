@@ -134,9 +134,9 @@ impl Profile {
         self.commits_per_second * if surges { 3 } else { 1 }
     }
 
-    /// A commit that reaches more clients than this is a broadcast.
+    /// A commit that reaches more clients than this is a broadcast. It is the same share of the clients at any size.
     pub fn broadcast_reach(&self) -> u64 {
-        10_000 * u64::from(Profile::of(self.size).clients) / 1_500_000
+        10_000 * u64::from(self.clients) / 1_500_000
     }
 
     pub fn raised_engine_cores(&self) -> Option<f64> {
