@@ -145,14 +145,14 @@ cluster:
 		--store $(or $(STORE),3) --serve $(or $(SERVE),3) --edge $(or $(EDGE),0) $(if $(PORT),--port $(PORT))
 
 # Kestrel (tools/benchmarks/kestrel/README.md): make bench PROFILE=machine JSON=run.json ARGS='--seed 7'
-# `smoke` would fit in one process, but the failover gate needs two.
+# `smoke` would fit in one process, but the gates on failover need two serve nodes and two edges.
 PROFILE ?= smoke
 .PHONY: bench
 bench:
 	cargo build --release --locked -p sharedview -p kestrel -p kestrel-producer
 	-cargo bench --locked -q -p sv-serve --bench subscriptions -- quick > $(RELEASE)/inside.json
 	$(RELEASE)/kestrel run --profile $(PROFILE) --inside $(RELEASE)/inside.json $(if $(JSON),--json $(JSON)) \
-		$(if $(filter smoke,$(PROFILE)),--serve-nodes 2) $(ARGS)
+		$(if $(filter smoke,$(PROFILE)),--edges 2) $(ARGS)
 
 # The rough mix with a tenth of the clients, which costs the engine nearly as much. The first run loads the data.
 ROUGH = --mix dependencies,batches,filters,windows,channels

@@ -44,6 +44,7 @@ pub struct Shared {
     pub outcome: RefCell<Outcome>,
     pub receipts: RefCell<Pile<Receipt>>,
     pub phase: Cell<Option<Phase>>,
+    pub is_surging: Cell<bool>,
     /// How many clients there have been that could have a screen.
     viewers: Cell<u32>,
     next_client: Cell<u32>,
@@ -54,7 +55,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(assignment: Assignment, clock_offset: i64) -> Rc<Shared> {
         let random = Random::new(assignment.seed, 1_000 + assignment.index as u64).into();
-        let (progress, outcome, receipts, phase, viewers, turn) = Default::default();
+        let (progress, outcome, receipts, phase, is_surging, viewers, turn) = Default::default();
         let next_client = Cell::new((assignment.index as u32) << CLIENT_BITS);
         Rc::new(Shared {
             assignment,
@@ -64,6 +65,7 @@ impl Shared {
             outcome,
             receipts,
             phase,
+            is_surging,
             viewers,
             next_client,
             turn,

@@ -45,12 +45,14 @@ pub struct Assignment {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with [`Progress`], as are the next four.
+    /// Answered with [`Progress`], as are the next five.
     Progress,
     /// These nodes, and no others, have stopped answering their health checks.
     Silent(Vec<u16>),
     /// Clients do only what belongs to this phase, or with `None` everything.
     Phase(Option<Phase>),
+    /// A [surge](crate::model::overload::Overload::Surge) is on, or is not.
+    Surge(bool),
     /// Stalled readers stop, and clients begin to leave and to arrive.
     Begin,
     /// Churn stops, and sleepers come back.

@@ -82,6 +82,7 @@ async fn obey<All: 'static, Churn: Future<Output = All> + 'static>(
         match peer.receive().await? {
             Request::Progress => {}
             Request::Phase(phase) => shared.phase.set(phase),
+            Request::Surge(is_on) => shared.is_surging.set(is_on),
             Request::Silent(nodes) => {
                 let address = |node| shared.assignment.nodes[usize::from(node)];
                 super::silent_nodes::give_up(nodes.into_iter().map(address).collect())?

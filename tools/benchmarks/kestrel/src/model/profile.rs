@@ -129,9 +129,18 @@ impl Profile {
 
     /// How many commits are due in a second of the measured run.
     pub fn commits_in(&self, second: u32) -> u32 {
-        let surges =
-            self.overload == Some(Overload::Commits) && Overload::Commits.seconds().contains(&second);
-        self.commits_per_second * if surges { 3 } else { 1 }
+        let surges = matches!(self.overload_in(second), Some(Overload::Commits | Overload::Surge));
+        self.commits_per_second * if surges { Overload::TIMES } else { 1 }
+    }
+
+    /// The overload that is on in a second of the measured run.
+    pub fn overload_in(&self, second: u32) -> Option<Overload> {
+        self.overload.filter(|overload| overload.seconds().contains(&second))
+    }
+
+    /// How many times as often as usual people open queries and reconnect, at most.
+    pub fn highest_pace(&self) -> u32 {
+        if self.overload == Some(Overload::Surge) { Overload::TIMES } else { 1 }
     }
 
     /// A commit that reaches more clients than this is a broadcast. It is the same share of the clients at any size.

@@ -55,6 +55,8 @@ pub struct Crowd {
     pub(super) world: World,
     /// For how long they come and go, before any node is killed.
     seconds: u32,
+    /// Navigations and arrivals are drawn at so many times their usual rate. Outside a surge the excess is dropped.
+    pub(super) pace: u32,
     tls: Arc<ClientConfig>,
     #[allow(clippy::vec_box, reason = "a connection takes the box")]
     handshakes: RefCell<Vec<Box<Tls>>>,
@@ -69,6 +71,7 @@ impl Crowd {
             is_active: Cell::new(false),
             world,
             seconds,
+            pace: profile.highest_pace(),
             tls,
             handshakes: RefCell::default(),
         }))
@@ -97,6 +100,13 @@ impl Crowd {
         let is_own = node.ip().is_loopback() && connected - began < SECOND;
         connection.own_delay = crate::now() - if is_own { began } else { connected };
         connection.secure(tls).await
+    }
+
+    /// Whether to drop a navigation that was drawn at the pace of a surge.
+    pub(super) fn drops_navigation(&self) -> bool {
+        self.pace > 1
+            && !self.shared.is_surging.get()
+            && self.shared.random.borrow_mut().below(self.pace as usize) > 0
     }
 
     /// One of the [`PLACES`] in which a person opens queries.
@@ -195,13 +205,19 @@ impl People {
 
     pub async fn churn(mut self, mut ended: oneshot::Receiver<()>) -> People {
         let (crowd, shared) = (&self.crowd, &self.crowd.shared);
-        let mut ticks =
-            tokio::time::interval(Duration::from_secs_f64(1.0 / shared.assignment.churn_per_second));
+        let mut ticks = tokio::time::interval(
+            Duration::from_secs_f64(1.0 / shared.assignment.churn_per_second) / crowd.pace,
+        );
         let mut silent = VecDeque::<(Instant, Connection)>::new();
         crowd.is_active.set(true);
         // The step is prime to the number of arrivals, so that their kinds are mixed.
         for turn in (shared.assignment.index..).step_by(7) {
-            tokio::select! { _ = ticks.tick() => {}, _ = &mut ended => break }
+            let due = async {
+                for _ in 0..if shared.is_surging.get() { 1 } else { crowd.pace } {
+                    ticks.tick().await;
+                }
+            };
+            tokio::select! { () = due => {}, _ = &mut ended => break }
             if !shared.has(Phase::Reconnections) {
                 continue;
             }

@@ -199,14 +199,15 @@ impl Person {
 
     /// The time until the next navigation.
     fn pause(&self) -> i64 {
-        (-(1.0 - self.crowd.shared.random.borrow_mut().unit()).ln() * NAVIGATES_EVERY * SECOND as f64) as i64
+        let mean = NAVIGATES_EVERY / f64::from(self.crowd.pace);
+        (-(1.0 - self.crowd.shared.random.borrow_mut().unit()).ln() * mean * SECOND as f64) as i64
     }
 
     /// Opens one query and closes another. It is timed from when it was due, even if there was no connection then.
     fn navigate(&mut self, now: i64) {
         let (crowd, since) = (&self.crowd, self.next_navigation);
         self.next_navigation += self.pause();
-        if !crowd.is_active.get() || !crowd.shared.has(Phase::Openings) {
+        if !crowd.is_active.get() || !crowd.shared.has(Phase::Openings) || crowd.drops_navigation() {
             return;
         }
         let place = crowd.some_place(self.home);

@@ -40,6 +40,10 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
     let moved = member_storms.map(|storm| storm.subscriptions).min().unwrap_or(0);
     let storms_due = (0..whole_seconds).filter_map(|second| Storm::due(second, profile, &results.load.world));
     let rate = (0..whole_seconds).map(|second| f64::from(profile.commits_in(second))).sum::<f64>() / seconds;
+    // Only in a surge do people keep pace with the commits.
+    let pace = if profile.highest_pace() > 1 { rate / f64::from(profile.commits_per_second) } else { 1.0 };
+    let (churn, openings) =
+        (profile.churn_per_second() * pace, f64::from(profile.clients) / NAVIGATES_EVERY * pace);
     let mut load = vec![
         ("seconds", seconds, profile.seconds.into()),
         ("rows", results.load.world.row_count() as f64, profile.rows as f64),
@@ -52,12 +56,8 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
             deliveries as f64 / seconds,
             profile.deliveries_per_second() * rate / f64::from(profile.commits_per_second),
         ),
-        ("departures_per_second", each_second(Count::Left), profile.churn_per_second()),
-        (
-            "arrivals_per_second",
-            each_second(Count::Arrived) + each_second(Count::Resumed),
-            profile.churn_per_second(),
-        ),
+        ("departures_per_second", each_second(Count::Left), churn),
+        ("arrivals_per_second", each_second(Count::Arrived) + each_second(Count::Resumed), churn),
         ("storms", storms_made as f64, storms_due.count() as f64),
         ("subscriptions_per_member_storm", moved as f64, profile.subscribed(3_000).into()),
     ];
@@ -85,13 +85,9 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
         load.extend([
             ("queries", results.queries as f64, clients * QUERIES as f64),
             ("distinct_queries", results.subscriptions as f64, clients * QUERIES as f64 * 0.6),
-            ("queries_opened_per_second", rate(Count::Opened), clients / NAVIGATES_EVERY),
-            (
-                "of_those_on_unread_data",
-                rate(Count::ArrivedOnUnread),
-                clients / NAVIGATES_EVERY / UNREAD_ONE_IN as f64,
-            ),
-            ("silent_departures_per_second", rate(Count::FellSilent), profile.churn_per_second() / 2.0),
+            ("queries_opened_per_second", rate(Count::Opened), openings),
+            ("of_those_on_unread_data", rate(Count::ArrivedOnUnread), openings / UNREAD_ONE_IN as f64),
+            ("silent_departures_per_second", rate(Count::FellSilent), churn / 2.0),
         ]);
     }
     load

@@ -3,6 +3,7 @@
 use super::achieved::Achieved;
 use super::check::{Check, Gate, at_least, at_most, none, worst};
 use super::level::{Cost, fifths};
+use super::overload::meanwhile;
 use super::storms::{StormReport, group_reads};
 use super::timed::{Target, Timed};
 use super::{Results, engine_bytes, engine_cores};
@@ -18,9 +19,16 @@ pub fn gates(results: &Results, storms: &[StormReport], load: &[Achieved], targe
     let profile = &results.load.profile;
     let mut timed = Timed::new(results, target);
     let mut gates = vec![("exact", exact(results))];
-    if profile.overload.is_some() {
+    if let Some(overload) = profile.overload {
         let mut checks = vec![none("refetches", results.refetched_at.len() as u64 + results.real.refetches)];
-        checks.extend([timed.latency(), timed.storm(storms), timed.first_sync()].into_iter().flatten());
+        checks.extend(
+            [meanwhile(results, overload), timed.latency(), timed.storm(storms)].into_iter().flatten(),
+        );
+        if profile.mix.screens {
+            checks.extend([timed.first_rows(), timed.waking()].into_iter().flatten());
+        } else {
+            checks.extend(timed.first_sync());
+        }
         if target == Target::Raised {
             checks.extend([timed.broadcast(), timed.patience()].into_iter().flatten());
         }

@@ -9,6 +9,7 @@ mod gates;
 mod late;
 mod level;
 mod outside_faults;
+mod overload;
 mod plot;
 mod spent;
 mod storms;
@@ -101,6 +102,8 @@ pub struct Results {
     pub refetched_at: Vec<i64>,
     /// Summed over the nodes.
     pub counters: Counters,
+    /// What a serve node that has come back sends to the edges, over the mean of all.
+    pub new_nodes_share: Option<f64>,
     pub source_connections: Option<i64>,
     pub idle_connection_bytes: Option<f64>,
     pub gathering: Gathering,

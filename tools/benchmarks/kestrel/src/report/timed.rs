@@ -33,7 +33,7 @@ const STANDARD: Limits =
     Limits { p50: Some(6.0), p99: 50.0, broadcast: 150.0, storm: 250.0, first_sync: 50.0, failover: 1e3 };
 const ROUGH: Limits =
     Limits { p50: Some(15.0), p99: 100.0, broadcast: 250.0, storm: 1e3, first_sync: 250.0, failover: 2e3 };
-const SLOWEST: f64 = 2e3;
+pub const SLOWEST: f64 = 2e3;
 
 fn raised(mix: Mix) -> &'static Limits {
     if mix == Mix::default() { &STANDARD } else { &ROUGH }

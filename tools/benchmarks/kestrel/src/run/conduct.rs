@@ -47,6 +47,7 @@ pub struct Conducted {
     pub history: History,
     pub last: Progress,
     pub counters: Counters,
+    pub new_nodes_share: Option<f64>,
     pub source_connections: Option<i64>,
     pub real: RealOutcome,
 }
@@ -174,11 +175,43 @@ impl Stage {
                 )?;
             }
         }
-        let is_starved = self.load.profile.overload == Some(Overload::Cores)
-            && Overload::Cores.seconds().contains(&second);
-        let count = if is_starved { Overload::FEW_CORES } else { usize::MAX };
         let engine = self.deployment.processes().into_iter().map(|(_, pid)| pid);
-        confine(engine, &cores.engine[..count.min(cores.engine.len())])
+        match self.load.profile.overload_in(second) {
+            Some(Overload::Cores) => {
+                confine(engine, &cores.engine[..Overload::FEW_CORES.min(cores.engine.len())])
+            }
+            Some(Overload::SlowNode) => {
+                let (few, rest) = cores.with_a_slow_node(self.deployment.serve.len());
+                let slow = self.deployment.serve.last().and_then(|node| node.pid());
+                confine(engine.filter(|pid| Some(*pid) != slow), rest)?;
+                confine(slow, few)
+            }
+            _ => confine(engine, &cores.engine),
+        }
+    }
+
+    /// Does what an overload needs done in this second. `relayed` keeps what each serve node had sent to the edges 5 s before
+    /// a new one must have its share, and when that is due the share is returned.
+    async fn conduct_overload(&mut self, second: u32, relayed: &mut Vec<f64>) -> Result<Option<f64>> {
+        match self.load.profile.overload {
+            Some(it @ Overload::Surge) if [it.seconds().start, it.seconds().end].contains(&second) => {
+                self.tell_workers(&Request::Surge(second == it.seconds().start)).await;
+            }
+            Some(it @ Overload::NewNode) if second == it.seconds().end => {
+                self.deployment.serve.last_mut().context("there is no serve node")?.respawn()?;
+            }
+            Some(it @ Overload::NewNode) if second + 5 == it.recovered_by() => {
+                *relayed = self.deployment.relayed_bytes().await;
+            }
+            Some(it @ Overload::NewNode) if second == it.recovered_by() => {
+                let later = self.deployment.relayed_bytes().await;
+                let sent = Vec::from_iter(later.iter().zip(relayed).map(|(later, earlier)| later - *earlier));
+                let mean = sent.iter().sum::<f64>() / sent.len() as f64;
+                return Ok(sent.last().filter(|_| mean > 0.0).map(|last| last / mean));
+            }
+            _ => {}
+        }
+        Ok(None)
     }
 
     /// The seconds of the run at which faults strike, and how many seconds it has in all.
@@ -221,9 +254,11 @@ impl Stage {
         let begin = if phases.is_empty() { Request::Begin } else { Request::Phase(None) };
         let (mut samples, mut injected) = (Vec::new(), Vec::<Injected>::new());
         let (mut counted, mut source_connections) = (Vec::new(), None);
+        let (mut relayed, mut new_nodes_share) = (Vec::new(), None);
         for second in 0..=seconds {
             sleep_until(start + i64::from(second) * SECOND).await;
             samples.push(self.sample(if second == 0 { &begin } else { &Request::Progress }).await);
+            new_nodes_share = new_nodes_share.or(self.conduct_overload(second, &mut relayed).await?);
             self.divide_cores(second)?;
             self.show(second, &samples, &writing);
             if let Some(silent) = checks.take_change() {
@@ -295,6 +330,7 @@ impl Stage {
             history,
             last,
             counters,
+            new_nodes_share,
             source_connections,
             real,
         })

@@ -42,7 +42,9 @@ impl Cores {
         has_postgres: bool,
     ) -> Result<Cores> {
         // Under the rough mix, the engine and Postgres use two thirds of the `machine` profile's cores on average.
-        let share = if profile.mix == Mix::default() { all.len().div_ceil(3) } else { all.len() / 5 };
+        // The people of `screens` need three times the CPU of the other mixes' clients.
+        let needs_many = profile.mix == Mix::default() || profile.mix.screens;
+        let share = if needs_many { all.len().div_ceil(3) } else { all.len() / 5 };
         let wanted = (profile.clients.div_ceil(CLIENTS_ON_A_CORE) as usize).min(all.len() / 2);
         let share = if has_postgres { share } else { share.max(wanted) };
         let for_clients = clients.unwrap_or(if all.len() >= FEWEST_TO_DIVIDE { share } else { 0 });
@@ -57,6 +59,13 @@ impl Cores {
         let or_shared = |own: &[usize]| if own.is_empty() { source.clone() } else { own.to_vec() };
         let (engine, clients) = (or_shared(&all[..for_engine]), or_shared(&all[all.len() - for_clients..]));
         Ok(Cores { all, clients, engine, source })
+    }
+
+    /// Divides the engine's cores into those of one of its serve nodes, which has only a third of its part, and the rest.
+    pub fn with_a_slow_node(&self, serve_nodes: usize) -> (&[usize], &[usize]) {
+        let part = self.engine.len().div_ceil(serve_nodes);
+        let (slow, rest) = self.engine.split_at(part.div_ceil(3));
+        (slow, if rest.is_empty() { slow } else { rest })
     }
 
     /// The kernel may leave two busy workers on one core while another is idle, so each has its own if there are enough.

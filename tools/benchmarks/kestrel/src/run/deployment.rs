@@ -199,6 +199,13 @@ impl Deployment {
         join_all(self.nodes.iter().copied().chain(others).map(scrape)).await
     }
 
+    /// What each serve node has sent to the edges, or nothing if one of them does not answer.
+    pub async fn relayed_bytes(&self) -> Vec<f64> {
+        let nodes = self.counters().await.into_iter().skip(self.nodes.len()).take(self.serve.len());
+        let sent = |node: Counters| node.get("sharedview_relayed_bytes_total").copied().unwrap_or(0.0);
+        nodes.map(|node| node.map(sent)).collect::<Option<_>>().unwrap_or_default()
+    }
+
     /// Those of somebody else's nodes that nothing listens at any more, which are taken to have been killed. One of the
     /// run's own that does not answer has hung, and its clients' waits count in full.
     pub async fn dead_nodes(&self) -> Vec<u16> {

@@ -54,6 +54,7 @@ impl Stage {
             counters,
             source_connections,
             real,
+            new_nodes_share,
         } = conducted;
         let (edges, failovers) = (self.deployment.edge.len(), self.failovers(&injected, silences).await);
         let (mut outcomes, drifts) = self.workers.finish().await;
@@ -123,6 +124,7 @@ impl Stage {
             clock_drift: drifts.iter().map(|drift| drift.micros.abs()).max().unwrap_or(0),
             waits: outcomes.iter_mut().flat_map(|outcome| outcome.waits.drain()).collect(),
             deaths,
+            new_nodes_share,
             refetched_at: outcomes.iter().flat_map(|outcome| outcome.refetched_at.clone()).collect(),
             options: self.options,
             cores: self.cores,

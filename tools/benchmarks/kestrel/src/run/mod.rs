@@ -17,7 +17,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use sv_testbed::{Process, Scratch};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
@@ -30,6 +30,7 @@ use crate::client::records::{Assignment, Count, Request};
 use crate::client::{idle_connection, shared_preference};
 use crate::control::{Part, Peer};
 use crate::meter::{Meter, RemoteMeter, usage_of};
+use crate::model::overload::Overload;
 use crate::model::profile::Profile;
 use crate::model::subscribers::{Habit, Subscribers, Subscription};
 use crate::model::world::World;
@@ -118,6 +119,10 @@ impl Stage {
             "faults that you cause yourself need --nodes, and at least {} s each",
             Fault::SECONDS
         );
+        ensure!(
+            options.overload != Some(Overload::Surge) || options.profile().mix.screens,
+            "`--overload surge` needs `--mix screens`"
+        );
         if options.profile().mix.screens {
             ensure!(options.mix.len() == 1, "`screens` cannot be named with another mix");
             let secret = options.hosts.secret.as_ref().context("`screens` needs the nodes' --secret")?;
@@ -157,6 +162,15 @@ impl Stage {
         stage.deployment.wait_until_healthy().await?;
         if let Some(database) = &stage.database {
             database.synchronize_standby().await?;
+        }
+        if let Some(overload @ (Overload::SlowNode | Overload::NewNode)) = stage.options.overload {
+            let Deployment { serve, edge, .. } = &mut stage.deployment;
+            let ([_, .., last], false) = (&mut serve[..], edge.is_empty()) else {
+                bail!("this overload needs two serve nodes behind edges: give --edges")
+            };
+            if overload == Overload::NewNode {
+                last.kill();
+            }
         }
         stage.say(format!("{} nodes are ready for clients", stage.deployment.nodes.len()));
         Ok(stage)

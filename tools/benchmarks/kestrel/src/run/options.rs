@@ -45,8 +45,8 @@ pub struct Options {
     /// All clients arrive at once, instead of a few hundred at a time.
     #[arg(long)]
     pub cold_start: bool,
-    /// Keep so many cores for the clients alone. On 16 or more, the default is a third, or a fifth in a rough mix. With the
-    /// log producer it is up to half, if the clients need that.
+    /// Keep so many cores for the clients alone. On 16 or more, the default is a third, or a fifth in a rough mix other
+    /// than `screens`. With the log producer it is up to half, if the clients need that.
     #[arg(long)]
     pub client_cores: Option<usize>,
     #[arg(long, default_value_t = 8)]
@@ -98,7 +98,8 @@ pub struct EngineOptions {
     /// if they do not fit in one process. Give 0 for an engine that has no such role.
     #[arg(long)]
     pub edges: Option<usize>,
-    /// Hold the engine and NATS to so many cores, and all else to the rest. With --overload the default is 7.
+    /// Hold the engine and NATS to so many cores, and all else to the rest. With `--overload commits` or `cores`
+    /// the default is 7.
     #[arg(long, conflicts_with = "nodes", value_parser = clap::value_parser!(u16).range(1..))]
     pub engine_cores: Option<u16>,
     #[arg(long, default_value_t = 2)]
@@ -200,7 +201,7 @@ impl Options {
     }
 
     pub fn engine_cores(&self) -> Option<usize> {
-        self.engine.engine_cores.map(usize::from).or(self.overload.map(|_| Overload::USUAL_CORES))
+        self.engine.engine_cores.map(usize::from).or(self.overload.and_then(Overload::usual_cores))
     }
 
     /// The profile and the mix that were named, before any experiment.
