@@ -71,7 +71,8 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
 /// [`decode`] for what a peer sends for each of its clients. Looking for critical fields takes an allocation for every name,
 /// so it is done only if some text begins with the mark.
 pub fn decode_trusted<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    let may_be_critical = bytes.windows(3).any(|it| matches!(it, [_, 0xa1..=0xbf, b'!'] | [0xd9, _, b'!']));
+    let begins_text = |at| matches!(bytes[..at], [.., 0xa1..=0xbf] | [.., 0xd9, _]);
+    let may_be_critical = memchr::memchr_iter(CRITICAL as u8, bytes).any(begins_text);
     (!may_be_critical).then(|| rmp_serde::from_slice(bytes).ok()).flatten().map_or_else(|| decode(bytes), Ok)
 }
 

@@ -96,29 +96,36 @@ pub struct Note {
 #[derive(Serialize, Deserialize)]
 pub struct Head {
     pub status: u16,
-    #[serde(with = "pairs")]
+    #[serde(with = "lines")]
     pub headers: HeaderMap,
     /// Whether the body is the one write that follows.
     pub is_whole: bool,
 }
 
-mod pairs {
+/// The headers cross as one text, since a string for each costs more than the rest of a long poll's answer.
+mod lines {
     use serde::de::Error;
 
     use super::*;
 
     pub fn serialize<S: serde::Serializer>(headers: &HeaderMap, output: S) -> Result<S::Ok, S::Error> {
-        let pair = |(name, value): (&HeaderName, &HeaderValue)| {
-            (name.as_str().to_owned(), Bytes::copy_from_slice(value.as_bytes()))
-        };
-        Vec::from_iter(headers.iter().map(pair)).serialize(output)
+        let mut text = Vec::with_capacity(1024);
+        for part in headers.iter().flat_map(|(name, value)| [name.as_ref(), value.as_bytes()]) {
+            text.extend_from_slice(part);
+            text.push(b'\n');
+        }
+        output.serialize_bytes(&text)
     }
 
     pub fn deserialize<'de, D: serde::Deserializer<'de>>(input: D) -> Result<HeaderMap, D::Error> {
-        let pair = |(name, value): (&str, &[u8])| Some((name.parse().ok()?, value.try_into().ok()?));
-        let pairs = Vec::<(&str, &[u8])>::deserialize(input)?.into_iter().map(pair);
-        let pairs: Option<Vec<(HeaderName, HeaderValue)>> = pairs.collect();
-        pairs.map(HeaderMap::from_iter).ok_or_else(|| D::Error::custom("a header is malformed"))
+        let (text, mut headers) = (Bytes::deserialize(input)?, HeaderMap::with_capacity(12));
+        let mut start = 0;
+        let mut lines = memchr::memchr_iter(b'\n', &text).map(|end| std::mem::replace(&mut start, end + 1)..end);
+        while let Some((name, value)) = lines.next().zip(lines.next()) {
+            let name = HeaderName::from_bytes(&text[name]).map_err(D::Error::custom)?;
+            headers.append(name, HeaderValue::from_maybe_shared(text.slice(value)).map_err(D::Error::custom)?);
+        }
+        Ok(headers)
     }
 }
 

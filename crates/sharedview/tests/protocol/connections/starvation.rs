@@ -84,3 +84,22 @@ async fn health_checks_do_not_wait_for_all_the_deliveries_of_a_starved_node() {
         delivered = engine_and_balancer => assert!(delivered.unwrap() < DELIVERIES / 2),
     }
 }
+
+/// Only a slower machine would take longer.
+#[tokio::test]
+async fn a_rush_of_connections_waits_in_the_backlog_while_the_first_have_yet_to_authenticate() {
+    let listener = sv_http::listen(([127, 0, 0, 1], 0).into(), Duration::from_secs(60)).unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut rush = Vec::from_iter((0..400).map(|_| std::net::TcpStream::connect(address).unwrap()));
+    let began = std::time::Instant::now();
+    let last_is_answered = spawn_blocking(move || {
+        rush[399].write_all(b"GET /v1/health HTTP/1.0\r\n\r\n").unwrap();
+        assert!(rush[399].read(&mut [0]).unwrap() > 0);
+    });
+    let server = Server::new(listener, None, config(), Access::new(None), Arc::new(Idle));
+    tokio::select! {
+        () = server.run(std::future::pending()) => unreachable!(),
+        answered = last_is_answered => answered.unwrap(),
+    }
+    assert!(began.elapsed() > Duration::from_millis(300));
+}
