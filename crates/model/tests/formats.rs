@@ -72,3 +72,13 @@ fn deep_nesting_is_refused_before_it_fills_the_stack() {
     assert_eq!(format::decode::<Catalog>(&nested), Err(DecodeError::Damaged));
     assert_eq!(format::decode::<Mark>(&nested), Err(DecodeError::Damaged));
 }
+
+#[test]
+fn the_decoder_for_peers_skips_and_refuses_the_same_fields() {
+    let message = format::encode(&sample::catalog());
+    for field in ["later".into(), "!later".into(), format!("!{}", "later".repeat(20))] {
+        for grown in golden::with_field(&message, &field) {
+            assert_eq!(format::decode_trusted::<Arc<Catalog>>(&grown), format::decode(&grown), "{field}");
+        }
+    }
+}

@@ -104,7 +104,7 @@ impl ShapeEntry {
                 handle.map(|handle| handle.after([Some(handle)]).into()),
             ));
         }
-        let expired_handle = self.expired_handle.as_deref().and_then(handle::parse);
+        let expired_handle = self.expired_handle.as_deref().and_then(handle::parse).map(Box::new);
         Ok(Start { handle, expired_handle, ..start })
     }
 }

@@ -76,7 +76,7 @@ struct Resumption {
     /// The key of what a standby keeps for it. That is set once it has joined, since nobody pays for what a standby reads.
     kept_as: Option<Key>,
     /// The frame with which it is about to end.
-    ending: Option<Bytes>,
+    ending: Option<Box<[u8]>>,
 }
 
 impl Resumption {
@@ -236,7 +236,7 @@ impl Record {
     pub fn end(&mut self, id: ShapeId, problem: Problem) {
         let frame = Bytes::from(NodeFrame::ended_text(id, problem));
         let resumptions = self.shapes.iter_mut().filter(|it| it.id == id).flat_map(|it| &mut it.resumption);
-        resumptions.for_each(|it| it.ending = Some(frame.clone()));
+        resumptions.for_each(|it| it.ending = Some(frame[..].into()));
         self.send(Order::End(id, frame));
     }
 

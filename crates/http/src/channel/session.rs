@@ -187,7 +187,8 @@ impl Session {
 
     fn add(&mut self, Entry { id, key, warrant, start }: Entry) {
         let Start { offset, witness, handle, expired_handle, is_member, refetches_window } = start;
-        let client = Resumption { received: offset.received(), handle, expired_handle };
+        let client =
+            Resumption { received: offset.received(), handle, expired_handle: expired_handle.map(|it| *it) };
         self.output.keys.push((id, key));
         let is_new = client.received == Received::Nothing;
         let member = match is_new && self.has_most_opening() {

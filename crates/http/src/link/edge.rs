@@ -112,7 +112,8 @@ impl Edge {
             outcome => return tracing::debug!(reason = outcome.err(), "cannot open a link to a serve node"),
         };
         _ = answered.send(Instant::now());
-        let link = Link::new(node, move |up| _ = sender.unbounded_send(up));
+        let sending = sender.clone();
+        let link = Link::new(node, move |up| _ = sending.unbounded_send(up));
         let new = ServeNode::new(link.clone(), report, self.relays.is_near(node));
         self.placement.lock().nodes.insert(node, new);
         self.take_news(node, News { edition, ..News::default() });
@@ -124,6 +125,8 @@ impl Edge {
             Some((turn, messages))
         });
         let reason = deliver(&link, turns).await;
+        // The call lasts as long as its orders, and a blocked client may keep the link for much longer.
+        sender.close_channel();
         tracing::warn!(node = %format_args!("{:016x}", node.0), reason, "lost a serve node");
         metrics::counter!("sharedview_edge_links_lost_total").increment(1);
         let mut placement = self.placement.lock();

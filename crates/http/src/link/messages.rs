@@ -120,10 +120,12 @@ mod lines {
     pub fn deserialize<'de, D: serde::Deserializer<'de>>(input: D) -> Result<HeaderMap, D::Error> {
         let (text, mut headers) = (Bytes::deserialize(input)?, HeaderMap::with_capacity(12));
         let mut start = 0;
-        let mut lines = memchr::memchr_iter(b'\n', &text).map(|end| std::mem::replace(&mut start, end + 1)..end);
+        let mut lines =
+            memchr::memchr_iter(b'\n', &text).map(|end| std::mem::replace(&mut start, end + 1)..end);
         while let Some((name, value)) = lines.next().zip(lines.next()) {
             let name = HeaderName::from_bytes(&text[name]).map_err(D::Error::custom)?;
-            headers.append(name, HeaderValue::from_maybe_shared(text.slice(value)).map_err(D::Error::custom)?);
+            headers
+                .append(name, HeaderValue::from_maybe_shared(text.slice(value)).map_err(D::Error::custom)?);
         }
         Ok(headers)
     }

@@ -137,8 +137,9 @@ pub struct Start {
     pub witness: Option<Witness>,
     #[serde(with = "handle::as_text")]
     pub handle: Option<Handle>,
+    /// It is rare, and an edge keeps a start for every shape.
     #[serde(with = "handle::as_text")]
-    pub expired_handle: Option<Handle>,
+    pub expired_handle: Option<Box<Handle>>,
     /// Whether it was a member at the client's last checkpoint, so that no checkpoint may pass it by.
     pub is_member: bool,
     /// Whether the client would rather refetch a window than be sent many more changes than it has rows.

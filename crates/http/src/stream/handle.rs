@@ -99,17 +99,22 @@ fn encode(format: u8, handle: Handle) -> String {
 
 /// How a handle crosses a link.
 pub mod as_text {
+    use std::borrow::Borrow;
+
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use super::{Handle, parse, text};
 
-    pub fn serialize<S: Serializer>(handle: &Option<Handle>, output: S) -> Result<S::Ok, S::Error> {
-        handle.map(text).serialize(output)
+    pub fn serialize<S: Serializer>(
+        handle: &Option<impl Borrow<Handle>>,
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
+        handle.as_ref().map(|it| text(*it.borrow())).serialize(output)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Option<Handle>, D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>, T: From<Handle>>(input: D) -> Result<Option<T>, D::Error> {
         let read = |text| parse(text).ok_or_else(|| D::Error::custom("a handle is of an unknown format"));
-        Option::<&str>::deserialize(input)?.map(read).transpose()
+        Option::<&str>::deserialize(input)?.map(|text| read(text).map(T::from)).transpose()
     }
 }
