@@ -67,6 +67,8 @@ One short run of Kestrel's `--mix screens` for each build, with two serve nodes 
 
 ## What is left
 
+[A later entry](busy-links.md) takes up memory, long polls, the account and heartbeats.
+
 - **The gates of failover are not measured**: 75,000 channels current within 2 s of a kill, and event streams within 1 s.
 - **No test guards the rule that a channel is not handed over while its client has changes kept aside** (`Session`'s `kept_aside`). A planted bug that dropped it survived 600 seeds of `faults`, 150 of `screens` and the tests of edges, and was taken out again. It needs a kill between the writes of a large transaction, and then the bug should go back in.
 - **Memory.** A connection in one process costs 4.5 KiB more than it did, which is probably over the limit of the `channels` benchmark.
