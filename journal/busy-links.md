@@ -50,4 +50,5 @@ An edge now also ends a channel's gzip stream itself, so that it can add heartbe
   | the links' buffers, which do not grow with the clients | 2,100 |
 
   The read buffer would go with rustls's unbuffered interface. The records would halve if a channel kept one bearer and one copy of what its handles share.
+- **A connection in one process still takes 3 to 4 KiB more than it did.** With `fan_out --clients 8000`, an event stream took 4.5 KiB at `4bf6f264`, 8.3 at `a417de2c` and 7.3 at `631840c6`. A WebSocket took 5.4, 9.0 and 9.1, so the `channels` benchmark, which allows 8 KiB for four shapes, is very likely over its limit. It was not run.
 - The queues of blocked clients, on the side with the socket, are bounded by credit and charged to no account.
