@@ -84,10 +84,7 @@ impl Lens {
         (after, through): (Position, Position),
         mut own: &[Event],
     ) -> Result<(Vec<Event>, Position), S::Error> {
-        let mut related = match memory.related.take() {
-            Some(related) => related,
-            None => self.recall(source, memory, after).await?,
-        };
+        let mut related = memory.related.take().expect("it has been recalled");
         let (mut written, mut events, mut bytes) = (Written::new(through), Vec::new(), 0);
         let changed = related.held.groups(&self.plan).filter(|group| related.watch.may_have_changed(group));
         written.read(source, changed.collect(), after).await?;
@@ -114,17 +111,25 @@ impl Lens {
         Ok((events, written.through))
     }
 
-    /// Finds out what there is to watch at a position. It reads no related row on which nothing else depends.
-    async fn recall<S: Source>(
+    /// Finds out what there is to watch at a position, if it has forgotten. It reads no related row on which nothing else depends.
+    /// Call it before [`Lens::advance`], which can then use the window that it has read.
+    pub async fn recall<S: Source>(
         &self,
         source: &S,
-        memory: &Memory,
+        memory: &mut Memory,
         at: Position,
-    ) -> Result<Box<Related>, S::Error> {
-        let (own, mut related) =
-            (self.own_rows(source, at, &mut memory.blank()).await?, self.unrelated(source, memory)?);
-        Stage::new(self, source, &mut related.held, at).pass(&own).await?;
-        Ok(self.watching(related, at)?)
+    ) -> Result<(), S::Error> {
+        if memory.related.is_some() || !self.has_relations() {
+            return Ok(());
+        }
+        Box::pin(async {
+            let (own, mut related) =
+                (self.own_rows(source, at, memory).await?, self.unrelated(source, memory)?);
+            Stage::new(self, source, &mut related.held, at).pass(&own).await?;
+            memory.related = Some(self.watching(related, at)?);
+            Ok(())
+        })
+        .await
     }
 
     /// A first sync sends some of the query's own rows, then the related rows that those add, and so on.

@@ -18,7 +18,7 @@ const MOST_TESTS: usize = 8192;
 pub(super) struct Rest<S: ChannelShape> {
     /// It is between transactions, and no event up to there concerns any of the queries.
     scope: Feed,
-    /// The scope's count of alerts when the queries were last known to be open.
+    /// The scope's count of alerts when the queries were last known to be able to rest.
     alerts: u32,
     /// In the order of their ids.
     queries: Vec<(ShapeId, Guard, Box<Slot<S>>)>,
@@ -57,15 +57,21 @@ impl<S: ChannelShape> Resting<S> {
         for rest in &mut self.0 {
             let former = rest.position();
             let live = rest.scope.is_open().then(|| rest.scope.take_live()).flatten();
-            let is_calm = rest.scope.is_current() && rest.scope.client().shared.alerts() == rest.alerts;
+            let alerts = rest.scope.client().shared.alerts();
+            let is_alerted = std::mem::replace(&mut rest.alerts, alerts) != alerts;
             let are_few = |events: &[Event]| {
                 events.len() * rest.queries.len() <= MOST_TESTS && !events.iter().any(Event::is_gap)
             };
-            match live.filter(|(events, _)| is_calm && are_few(events)) {
-                Some((events, _)) if events.is_empty() => {}
+            match live.filter(|(events, _)| rest.scope.is_current() && are_few(events)) {
+                Some((events, _)) if events.is_empty() && !is_alerted => {}
                 Some((events, _)) => {
                     let mut rows = SmallVec::<[_; 4]>::from_iter(events.iter().flat_map(Version::all_of));
-                    rest.wake(former, |_, guard| rows.iter_mut().any(|row| guard.may_pass(row)), &mut woken);
+                    // An alert is usually for one query's related rows, and that may be on another channel.
+                    let is_wanted = |slot: &Slot<S>, guard: &Guard| {
+                        rows.iter_mut().any(|row| guard.may_pass(row))
+                            || is_alerted && !slot.idle_feed().is_some_and(Feed::may_rest)
+                    };
+                    rest.wake(former, is_wanted, &mut woken);
                 }
                 None => rest.wake(former, |_, _| true, &mut woken),
             }
@@ -75,7 +81,9 @@ impl<S: ChannelShape> Resting<S> {
 
     /// Wakes the queries whose ids are wanted.
     pub fn wake(&mut self, is_wanted: impl Fn(ShapeId) -> bool, mut woken: impl FnMut(Box<Slot<S>>)) {
-        self.0.iter_mut().for_each(|rest| rest.wake(rest.position(), |id, _| is_wanted(id), &mut woken));
+        self.0
+            .iter_mut()
+            .for_each(|rest| rest.wake(rest.position(), |slot, _| is_wanted(slot.id), &mut woken));
         self.0.retain(|rest| !rest.queries.is_empty());
     }
 
@@ -107,10 +115,10 @@ impl<S: ChannelShape> Rest<S> {
     fn wake(
         &mut self,
         at: Position,
-        mut is_wanted: impl FnMut(ShapeId, &Guard) -> bool,
+        mut is_wanted: impl FnMut(&Slot<S>, &Guard) -> bool,
         woken: &mut impl FnMut(Box<Slot<S>>),
     ) {
-        for (_, _, mut slot) in self.queries.extract_if(.., |(id, guard, _)| is_wanted(*id, guard)) {
+        for (_, _, mut slot) in self.queries.extract_if(.., |(_, guard, slot)| is_wanted(slot, guard)) {
             slot.pass_over(at);
             woken(slot);
         }

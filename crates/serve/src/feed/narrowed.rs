@@ -62,15 +62,18 @@ impl Feed {
         (taken > 0).then(|| step.narrowed_to(taken, events))
     }
 
-    /// What a change must pass to concern it. It is `None` unless this is a live lens that has nothing to do until one does, or
-    /// until its scope is [alerted](crate::shared::Shared::alert).
+    /// Whether it is a live lens that has nothing to do until a change passes its guard, or its scope is
+    /// [alerted](crate::shared::Shared::alert).
+    pub(crate) fn may_rest(&self) -> bool {
+        let is_open = |narrowed: &Arc<Narrowed>| narrowed.is_open(&self.client.shared).is_ok();
+        self.live_position().is_some()
+            && self.due().is_none()
+            && self.client.narrowed.as_ref().is_some_and(is_open)
+    }
+
+    /// What a change must pass to concern it, if it may rest.
     pub(crate) fn guard(&self) -> Option<Guard> {
-        let narrowed = self
-            .client
-            .narrowed
-            .as_ref()
-            .filter(|_| self.live_position().is_some() && self.due().is_none())?;
-        narrowed.is_open(&self.client.shared).is_ok().then(|| narrowed.lens.guard())
+        self.client.narrowed.as_ref().filter(|_| self.may_rest()).map(|narrowed| narrowed.lens.guard())
     }
 
     /// Leaves what its lens remembers for the query's next feed.
@@ -126,6 +129,7 @@ impl Feed {
         let mut memory = self.memory.as_mut().expect("a narrowed query's feed has one").take();
         let mut reader = ScopeReader::new(&self.client, narrowed, priority);
         reader.is_live = self.is_current;
+        narrowed.lens.recall(&reader, &mut memory, self.progress.complete()).await?;
         // A step is short, since a client keeps only the progress of those that end before its token does.
         let (most, mut events) = (self.client.front.config.tuning.costly_page.get(), Vec::new());
         let whole = (whole_transactions(&step), most);
