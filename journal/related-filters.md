@@ -33,6 +33,7 @@ The subquery then has rows that the user may not see. So this is done only if th
 ## What is left
 
 - Without `lookup_columns`, such a join table still takes a view for each parent.
+- A client's subquery is never an access path, so a window with a rare label tests all the user's rows. In the demo, a debug build on a busy machine took 8 to 13 s to open a board by label over half a million tasks, and 24 s to join a team.
 - The query is a subscription of its own, and is planned for each set of values, since no recipe is made.
 - A user is charged 128 KiB of `filter_bytes_per_user` for each shape that a filter names, whatever its views take. `--view-bytes` bounds those for the node.
 - A costly condition inside a subquery is tested on all the related rows of one parent with no pause, up to the engine's limit of about a second.
@@ -40,4 +41,4 @@ The subquery then has rows that the user may not see. So this is done only if th
 
 ## Tests
 
-The engine's random test writes its predicates as clients' filters, with windows, aggregates, relations and shrunk thresholds. [Protocol tests](../crates/sharedview/tests/protocol/attacks/related_filters.rs) compare random filters with Postgres while rows and memberships move. Dropping the permission, or taking any permission for implied, fails them.
+The engine's random test writes its predicates as clients' filters, with windows, aggregates, relations and shrunk thresholds. [Protocol tests](../crates/sharedview/tests/protocol/attacks/related_filters.rs) compare random filters with Postgres while rows and memberships move. Dropping the permission, or taking any permission for implied, fails them. A support desk's 25 queries over 350,000 rows went from 13 that are served as written to 16, after one more relation was declared.

@@ -34,6 +34,24 @@ It keeps a count for each key, and no related row. By the sizes of its types tha
 - A resumed lens cannot be wholly lazy, since it must know what to watch. It reads its parents, and only those related rows that are parents themselves or have a subquery.
 - A limit for each parent is one ordered read of all the groups, for twice the rows that are wanted, and then one for each group that is still short. The first read also has the cache fetch all the groups together.
 
+## Cost
+
+`cargo bench -p sv-http --bench screens -- 100`, with every query changed to a window of 50 over a team's 400 tasks, and a table of eight comments for each task. It is one run of each, at `8567dc8c` with the two changes below, without link-time optimization, on a machine with three times as much work as cores. The figures are µs for each query, with the client's share and the first fills. *Engine* is the same build with `derives_narrowed_queries` off.
+
+| each parent has | opening: lens | engine | resume on a new node: lens | engine | a row enters: lens | engine |
+|---|--:|--:|--:|--:|--:|--:|
+| no relation | 199 | 277 | 63 | 177 | 6 | 4 |
+| one of ten projects | 390 | 344 | 249 | 269 | 14 | 5 |
+| a row of its own | 506 | 539 | 283 | 224 | 30 | 5 |
+| the same, behind a subquery | 383 | 475 | 263 | 336 | 45 | 7 |
+| its last three comments | 764 | 1,129 | 231 | 475 | 45 | 8 |
+
+**The aim of 250 µs for an opening is missed, and a change that brings a key costs a lens about six times what it costs the engine here.** This load is the engine's best case: a team's 240 windows have equal rows, so they are twins and [one party](parties.md), and the engine works each change out once. Lenses share nothing but the row cache. The profile is flat, with a fifth in allocation and copying. Sharing a step's outcome among lenses with the same keys is the next thing to try, and a load of unequal lists should be timed first.
+
+No run has measured this change alone on Kestrel. A quarter of screens went from 13.0 to 9.1 cores between `f4f1414f` and `71c5cd49`, which also added resting lenses and paced links, and the first of those runs was on a noisy host.
+
+Two later changes came from that run's profile and from reading, and were not timed. A resumed window was read twice, once for its keys and once for its first change, and the read for its keys was 9% of a takeover. An alert woke every query of the scope, and now wakes only those whose groups may have changed.
+
 ## Hidden rows
 
 Nobody is charged for reading a related group, and a client's filter is not given to the store. A lens passes over any number of hidden related rows without giving up, so they cannot decide which way serves a query.
@@ -50,4 +68,4 @@ It serves every query whose lens gives up, a shape that includes relations with 
 
 ## Tests
 
-[A random test](../crates/serve/tests/serve/related.rs) compares every page and event of a lens with those of the engine, with transactions in parts, slow reads, resumes and readers that give up waiting. `BUG=name` switches on one of the five bugs that are planted in this code.
+[A random test](../crates/serve/tests/serve/related.rs) compares every page and event of a lens with those of the engine, with transactions in parts, slow reads, resumes and readers that give up waiting. The simulation's `screens` catches all five bugs that are planted in this code. With `BUG=name` that test catches four, since only a channel takes changes without waiting.
