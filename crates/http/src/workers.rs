@@ -96,7 +96,7 @@ impl Workers {
     pub(crate) fn edition(&self) -> Option<Edition> {
         let all =
             self.serve().dated_catalogs().map(|(epoch, since, catalog)| Edition { epoch, since, catalog });
-        all.reduce(|one, other| if other.precedes(&one) { one } else { other })
+        all.reduce(|one, other| one.or_later(other, || self.serve().newest_history()))
     }
 }
 

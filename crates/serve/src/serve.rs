@@ -208,6 +208,11 @@ impl Serve {
         self.workers.log.newest_catalog()
     }
 
+    /// That of [`Serve::newest_catalog`].
+    pub fn newest_history(&self) -> Option<sv_model::SourceHistory> {
+        self.workers.log.newest_history()
+    }
+
     /// Each worker's, with its epoch and the position from which it holds. There is none until the node has started.
     pub fn dated_catalogs(&self) -> impl Iterator<Item = (Epoch, Position, Arc<Catalog>)> {
         self.fronts().filter(|front| front.epoch().is_some()).map(|front| {

@@ -169,6 +169,13 @@ impl Edition {
         SourceHistory { epoch: self.epoch, incarnation: self.catalog.lineage.current() }
     }
 
+    /// The later of two workers' editions. Two epochs have no order of their own, so the node's `newest` history decides.
+    pub fn or_later(self, other: Edition, newest: impl Fn() -> Option<SourceHistory>) -> Edition {
+        let is_later = other.precedes(&self)
+            || self.epoch != other.epoch && newest().is_some_and(|it| it.epoch == self.epoch);
+        if is_later { self } else { other }
+    }
+
     /// Whether this one is known to be no later. Positions go back at a restore, so they count only within one history.
     pub fn precedes(&self, other: &Edition) -> bool {
         let (ours, theirs) = (self.history(), other.history());
@@ -178,6 +185,20 @@ impl Edition {
             other.catalog.lineage.includes(ours.incarnation, Position::default())
         } else {
             false
+        }
+    }
+}
+
+#[test]
+fn the_edition_of_a_worker_that_has_begun_a_new_epoch_is_the_later_in_either_order() {
+    let of = |nonce, since| Edition {
+        epoch: Epoch { number: 1, nonce },
+        since: Position(since),
+        ..Edition::default()
+    };
+    for (earlier, later) in [(of(1, 10), of(1, 20)), (of(2, 10), of(1, 5))] {
+        for (one, other) in [(&earlier, &later), (&later, &earlier)] {
+            assert_eq!(one.clone().or_later(other.clone(), || Some(later.history())).since, later.since);
         }
     }
 }

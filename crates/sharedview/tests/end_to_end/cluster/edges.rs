@@ -131,3 +131,21 @@ async fn a_row_crosses_to_an_edge_once_and_a_paused_edge_holds_up_nobody() -> Re
     assert_eq!(applied, Vec::from_iter((8000..8100).chain([8888])));
     stage.judge().await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edge_that_is_added_has_another_give_up_some_of_its_clients() -> Result<()> {
+    let stage = Stage::start(ClusterOptions { serve: 1, edge: 1, ..small() }).await?;
+    let mut open = tokio::task::JoinSet::new();
+    for _ in 0..400 {
+        let mut events = stage.stream(&visible_to(100)).await?;
+        open.spawn(async move { while let Ok(Some(_)) = events.0.chunk().await {} });
+    }
+    let mut added = stage.scene.engine.spawn("edge")?;
+    added.wait_until_healthy().await?;
+    tokio::time::timeout(PATIENCE, open.join_next()).await.context("no stream has ended")?;
+    let shares = || async {
+        ensure!(stage.scene.engine.edge[0].metric("sharedview_drained_shares_total").await? > 0.0);
+        Ok(())
+    };
+    eventually("a share to be counted", PATIENCE, shares).await
+}
