@@ -61,3 +61,30 @@ That number is set by the takeover, and not by the steady load. At a quarter of 
 - **A channel with a joining shape was closed.** The client had a page or a part of a catch-up, which no other worker can go on from. With thousands of openings a second, some channel always has. Now only the joining shapes end, with a 503, and the client adds them again. A channel that has a part of a member's transaction is still closed.
 - **Waiting channels fell silent.** The edge began to count the silence anew at the handover, so a client could hear nothing for 9 s, and gave up at 6.
 - **Nearly every channel looked urgent.** An idle channel's mark is up to 4 s old, and its scope has changes since then that no query wanted. The standby now looks for changes after the position in the lost node's last report but one. That only orders the work, and the channel still goes on from its mark.
+
+## What it gained, and the miss
+
+These are single runs of Kestrel's screens on a quiet 32-core VM, with 16 cores for the engine. Each is the slowest delivery at the kill of one of two serve nodes, where 2 s is allowed. Other parts changed between the commits, so no row is the gain of one change.
+
+| commit | share of full size | workers | seconds | |
+|---|--:|--:|--:|---|
+| `bae90d8f` | a quarter | 28 | 2.7 | Standbys have every query. The engine takes 14.0 cores. |
+| `f4f1414f` | a quarter | 16 | 22 | They have only scopes, and each query is planned three times. The host was noisy. |
+| `71c5cd49` | a quarter | 14 | 2.2 | Each is planned once. The engine takes 9.1 cores. |
+| `b6604a1b`, with the gaps for large moves | half | 12 | 26 | The survivor needs 8.1 cores for the steady load alone. |
+
+**75,000 channels cannot be taken over in 2 s.** A query cost 75 µs to take over, and not the 25 of the estimate, so the full size would need 34 cores for those 2 s. A third of the node's time then goes on reading windows, which a lens does when a row first passes its filter, or at once if it has related rows. Planning and its meter take 9%, and decoding the queries 10%.
+
+Waiting for a change gains less than hoped, since a busy user's scope has about two a second.
+
+## What is left
+
+- **Fewer reads at a takeover.** An offer could carry each lens's guard, so that only a change which may pass makes it urgent. A position that the lost node had *proved* for all its channels would spare the windows the changes since their marks.
+- **A related row's change does not make a channel urgent,** since the standby does not know the keys. It waits with the idle ones.
+- **A standby does not fill the row cache.** Colleagues on its node have usually done so. In one profile of a takeover, calls to the stores were about 2% of the node's time. Rows that only one user sees would be read from the stores.
+- **A standby is still a task,** with a timer that fires every 5 s.
+- **Colleagues are not placed together.** No key that they share is known before a user's views have been read, and the shapes file cannot name a claim.
+- **A move of a client's socket is break before make,** since the protocol has no frame that asks for another connection.
+- **The ceiling on subscriptions and the shedding of HTTP's first syncs remain** beside the queue.
+- **The simulation runs the offers and the queues, but has no sockets,** so it does not cover the shares of a node that starts or stops. Its workers are never busy, and nothing checks that any seed changes a weight.
+- **The overloads of [`4bf6f264`](overload-at-4bf6f264.md) have not been repeated** on this build.
