@@ -47,6 +47,6 @@ We compared each changed or deleted test with its former self. Apart from the si
 
 Four checks that nobody changed had become vacuous. They forge an offset with no witness and expect a 409, which `bare_offset` now gives whatever the guard under test does. They are in `lapses.rs`, `windows.rs` and the fault campaign's `guards.rs`, and now look at the reason.
 
-**The simulation has lost some strictness, and we did not restore it.** Its clients now all keep their witnesses, which probably hides the planted bug `memory-restore-unnoticed`. One seed in 15 used to catch it, and none of 100 did. `make planted` may so fail for it. The likely fix is to let the clients that call `serve` directly drop their witnesses again in half of the seeds.
+**The simulation has lost some strictness, and we did not restore it.** Its clients now all keep their witnesses, which probably hides the planted bug `memory-restore-unnoticed`. One seed in 15 used to catch it, and none of 100 did. `make planted` may so fail for it. The likely fix is to let the clients that call `serve` directly drop their witnesses again in half of the seeds. That was done later, and one seed in ten then caught it.
 
 We did not close [the 400 that shows a hidden row](bugs/strangers-row-fails-a-list-and-shows-that-it-exists.md#proof-that-no-fix-closes-the-leak). Reading `0xff` needs the server's version and mends one spelling, and we found no fault in that entry's argument.

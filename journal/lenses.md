@@ -81,7 +81,7 @@ The numbers 8, 256 and 4,096 are guesses, and no other values were measured.
 - **A lens crossed every transaction of over one page,** which can cost sixteen times as much as reading it. It now reads four pages first. This and a bound on the work of one step came from reading that test, and were a wrong guess at its failure.
 - **Each lens of a resumed channel caught its scope up separately.** Their requests reach the driver together, so equal ones now share one answer.
 
-Two planted bugs, `lens-*`, show that the simulation sees a lens's mistakes. A third took away the check for a migration in `narrow_now`. It survived 300 seeds of `screens`, so that check has no test.
+Two planted bugs, `lens-*`, show that the simulation sees a lens's mistakes. A third took away the check for a migration in `narrow_now`. It survived 300 seeds of `screens`, because a channel makes the same check just before it reads, and only another thread could end the query in between. `a_derived_query_that_a_catalog_has_ended_is_sent_nothing_more` tests the rule, and not that second check.
 
 ## Not done
 

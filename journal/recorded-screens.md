@@ -34,7 +34,7 @@ Nothing in either run evaluates a query. The ordinary simulation does that: with
 - **A schema** says `not_null` only in some responses, and the list of relations comes at the end of the first page, wherever that is. Both are compared apart from the rows. A later build's `rule` is left out.
 - **A filter that can fail** is in plain queries only, unless it fails just on hidden rows. I expected that the rows beyond its fence which a window tests depend on its tuning, and did not try it.
 - **A `min` that has run out of values,** and a refetch for being too far behind, may come at any time. The client syncs again, and the result is compared.
-- **Replay.** Three of twelve seeds did not repeat themselves. A user's number, by which the engine shares out its time, was a randomly keyed hash. It is now keyed by the secret. Twenty seeds with users then replayed three times each, in separate processes. But the test that replays seeds on two threads of one process failed while users were in the default scenario, so they have one of their own until the cause is found. The second run of a screens seed still varies in about one seed in ten, such as seed 7, and I did not find why. It is not Tokio's budget, the hash that cuts a page into runs, or the randomness of addresses, each of which I removed. Its verdict does not depend on the schedule, but a failure there may take several tries to see again.
+- **Replay.** Three of twelve seeds did not repeat themselves. A user's number, by which the engine shares out its time, was a randomly keyed hash. It is now keyed by the secret. Twenty seeds with users then replayed three times each, in separate processes. But the test that replays seeds on two threads of one process failed while users were in the default scenario, so they have one of their own until the cause is found. The second run of a screens seed still varies in about one seed in ten, such as seed 7, and I did not find why. It is not Tokio's budget, the hash that cuts a page into runs, or the randomness of addresses, each of which I removed. Its verdict does not depend on the schedule, but a failure there may take several tries to see again. Since the [thin edges](thin-edges.md) and [whole workers](whole-workers.md), 24 seeds of screens and 22 of users have given the same trace twice, and the test that replays seeds now has both. The cause was never found.
 
 ## What it catches
 

@@ -78,4 +78,3 @@ One short run of Kestrel's `--mix screens` for each build, with two serve nodes 
 - **Balance.** Placement is by hash, zone and a node's condition, and not by its load. Nothing yet moves conversations off a slow node, and no test upgrades from one build of the link to another.
 - A compressed channel over `POST` gets no heartbeats from its edge.
 - A user's time filters are counted on the serve node, apart from the filters that the edge counts.
-- The simulation sends channels and the screens' requests through edges, but no event streams.

@@ -133,7 +133,7 @@ The workers were joined to [the thin edges](thin-edges.md) first, so a conversat
 - The simulation passed 200 seeds of `streams`, 60 of `screens`, 100 of `faults`, 40 of `users`, and one each of `burst` and `slow-serve`. A build shortly before passed 300, 100 and 300 of the first three.
 - Two short runs of Kestrel, with a debug build, Postgres and one edge, had no wrong state or change. They were the standard mix with 7,000 clients, and the screens with 3,000, which started seven workers. Both were void for want of CPU. **In the second, three deliveries were never made and one client never became current.** The run ended while some clients were behind, which may be all, but that was not established.
 - The whole of the protocol's tests ran once, on the earlier build, and four failed. Two of those race a clock, and passed on the last build. A third runs one of the two through an edge, and was not run again. The fourth wants `sharedview_narrowed_queries_total` on the status page, where nothing registers it until a lens is used.
-- Of 19 end-to-end tests, **`locked_tables_do_not_delay_the_others` failed,** at its deadline of 10 s. The machine's load average was 100, and the cause was not found. The others, and the campaign of faults, were not run.
+- Of 19 end-to-end tests, **`locked_tables_do_not_delay_the_others` failed,** at its deadline of 10 s. The machine's load average was 100, and [the cause](bugs/locked-joins-filled-the-pools-queue.md) was not in the workers. The others, and the campaign of faults, were not run.
 
 ## What is left
 

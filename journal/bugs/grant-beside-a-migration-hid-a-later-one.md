@@ -18,7 +18,7 @@ Reading also showed a race, which was not reproduced. The check asked whether th
 
 ## Tests
 
-`nor_if_the_monitor_has_not_seen_the_columns_privileges` makes the grant while no node leads, for a new column and for an old one. It also shows that the grant alone costs nothing.
+`nor_if_the_monitor_has_not_seen_the_columns_privileges` makes the grant while no node leads, for a new column and for an old one. Without the fix it passed the change on, with Postgres 15 and 19. It also shows that the grant alone costs nothing.
 
 ## An idle session that polls took its check to be late
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_stream::try_stream;
 use futures::StreamExt;
 use hyper::StatusCode;
-use sv_model::Position;
+use sv_model::{Position, planted};
 use sv_serve::{Refusal, WITHDRAWN};
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +52,7 @@ impl Exchange {
         upstream.edge().map_or(Ok(()), |edge| edge.health())?;
         question.reached =
             upstream.edge().filter(|_| question.continuation.mode == Mode::CatchUp).map(|it| it.reached());
+        question.reached.take_if(|_| planted!("up-to-date-behind-the-edge"));
         let call = Call::place(upstream, question.warrant.placement()).await?;
         let (mode, kept) = (question.continuation.mode, upstream.edge().map(|_| question.clone()));
         // Nobody would pay for what a standby read, so it must wait until the worker has read the same.
@@ -178,7 +179,7 @@ impl Exchange {
             return Err(BROKEN_OFF);
         }
         question.mark = self.has_begun.then_some(mark);
-        if mark.position != Position::default() {
+        if mark.position != Position::default() && !planted!("handover-of-a-stream-repeats") {
             (question.continuation.offset, question.continuation.witness) =
                 (Offset::Through(mark.position), mark.witness);
         }

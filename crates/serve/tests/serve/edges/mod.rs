@@ -215,6 +215,7 @@ async fn a_new_client_does_not_wait_for_a_node_that_has_just_gone_silent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_is_not_live_gets_all_that_the_edge_has_sent() {
+    sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
     let rig = Rig::new().await;
     let (mut clients, mut urls) = (rig.clients(USERS, &[Protocol::Events]).await, Vec::new());
     for url in (0..USERS).map(|user| url(&visible_to(user))) {

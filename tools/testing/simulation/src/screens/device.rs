@@ -120,6 +120,16 @@ impl Device {
         Ok(())
     }
 
+    /// Follows one of the user's queries on an event stream alone, for long enough to meet a fault.
+    pub async fn stream_one(&mut self) -> Result<(), String> {
+        let query = self.caller.queries.choose(&mut self.random).expect("a user has some").number;
+        if let Some(copy) = self.caller.sync(query).await? {
+            self.caller.stream(copy, Duration::from_secs(4)).await?;
+        }
+        self.caller.back_off().await;
+        Ok(())
+    }
+
     fn add(&mut self, query: usize, copy: Option<Copy>) {
         self.last_id += 1;
         self.entries.insert(self.last_id, Entry { query, copy, is_member: false, held: Vec::new() });

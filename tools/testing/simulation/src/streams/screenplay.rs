@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join_all, try_join3};
 use rand::prelude::*;
 use serde_json::json;
 use sv_model::Position;
@@ -122,7 +122,7 @@ impl Screenplay {
         Ok(())
     }
 
-    /// Each user has two devices.
+    /// Each user has two devices with a channel, and one with an event stream.
     async fn at_random(self: Arc<Self>, world: Arc<World>, all: Arc<Readers>) -> Result<(), String> {
         let (mut random, is_over) = (world.dice(), &AtomicBool::new(false));
         let last = self.begin(&world).await + self.workload.entries.len() as u64 * STRIDE;
@@ -150,6 +150,12 @@ impl Screenplay {
                 device.settle(last).await
             });
         }
-        try_join(write, try_join_all(follows)).await.map(drop)
+        let streams = self.devices(&world, &all).map(|mut device| async move {
+            while !is_over.load(Relaxed) {
+                device.stream_one().await?;
+            }
+            Ok(())
+        });
+        try_join3(write, try_join_all(follows), try_join_all(streams)).await.map(drop)
     }
 }
