@@ -24,4 +24,6 @@ Reading also showed a race, which was not reproduced. The check asked whether th
 
 `an_index_that_is_replaced_while_the_stream_is_behind_hides_no_load_with_it_off` failed in 4 of 14 runs side by side. A table left after a harmless `REINDEX CONCURRENTLY`, which cost its clients a refetch.
 
-A session that polls dated its check by the last position that it had cleared. In an idle database the end of the WAL stayed beyond that position for over two seconds, so the check seemed over 3 s late. A poll that finds the digest unchanged now counts as a check, since a check would have found nothing. The test no longer has the stream pass the end of the WAL first.
+A session that polls dated its check by the last position that it had cleared, and the end of the WAL stayed beyond that position for over two seconds. A poll that finds the digest unchanged now counts as a check too, since a check would have found nothing.
+
+That alone did not mend the test, which failed again. The test read no events while it waited, so the session's queue was full, and it could neither poll nor clear anything. Its stream really was 3 s behind. The test now reads the stream while the database is idle, as ingest does, and no longer writes a watermark first.

@@ -288,8 +288,18 @@ async fn an_index_that_is_replaced_while_the_stream_is_behind_hides_no_load_with
     assert!(follower.catalog.table_named(&name("kept")).is_some());
 
     // That the last check was long ago does not make the next one late.
-    postgres.execute("SELECT pg_sleep(3.1)").await?;
-    postgres.execute("REINDEX TABLE CONCURRENTLY kept").await?;
+    let rebuild = async {
+        postgres.execute("SELECT pg_sleep(3.1)").await?;
+        postgres.execute("REINDEX TABLE CONCURRENTLY kept").await
+    };
+    let mut rebuild = std::pin::pin!(rebuild);
+    // The stream is read meanwhile, as ingest reads it. Otherwise it would really be behind.
+    loop {
+        tokio::select! {
+            rebuilt = &mut rebuild => break rebuilt?,
+            stepped = follower.step() => stepped?,
+        }
+    }
     assert_eq!(follower.news().await?, [""; 0]);
     Ok(())
 }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_model::{CommitTime, Epoch, Incarnation, Position, Row, Witness, Xid};
 use sv_query::Shape;
-use sv_serve::{Event, Handle, Operation, Refusal, Rejection};
+use sv_serve::{Event, Handle, Operation, Refusal, Rejection, Relation};
 use tokio::time::sleep;
 
 use crate::database::Timeline;
@@ -220,6 +220,11 @@ impl Client {
                 }
                 self.audience.lock().origins.insert(self.number, vec![(offset, self.rows.clone())]);
                 self.advance(&[], position, witness)
+            }
+            Response::Changes(events, ..)
+                if events.iter().any(|event| event.relation == Relation::TOTALS) =>
+            {
+                self.take_sums(&events)
             }
             Response::Changes(events, through, witness) => {
                 let changes = events

@@ -141,7 +141,7 @@ async fn every_state_of_a_relation_is_right_through_an_edge_and_the_loss_of_node
             query.related_as(Related { to: tasks.clone(), include: include.into(), number })
         }));
     }
-    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }, CUT).await
+    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }, DERIVED).await
 }
 
 /// The user's tasks, as a client narrows the named shape of them.
