@@ -83,6 +83,7 @@ pub use front::PROMISED_DELAY;
 pub use kept_shape::{Dictionaries, KeptShape};
 pub use lag::{Lag, Overload, Stall, TOO_BUSY};
 pub use named_shapes::{ShapesJudge, WITHDRAWN};
+pub use narrowing::explain_narrowing;
 pub use path_change::PathChange;
 pub use per_plan::PerPlan;
 pub use refusal::Refusal;

@@ -7,15 +7,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sv_engine::identity;
+use sv_engine::{Tuning, identity};
 use sv_lens::Lens;
 use sv_limits::Class;
-use sv_query::{AccessPath, Digest, Shape};
+use sv_query::{AccessPath, Digest, Params, Plan, Shape};
 
 use crate::client::Client;
 use crate::feed::Feed;
 use crate::kept_shape::KeptShape;
-use crate::narrowed::{Host, Narrowed, Stop, count};
+use crate::narrowed::{Host, Narrowed, Stop, count, label};
 use crate::planner::Planned;
 use crate::refusal::Refusal;
 use crate::registry::{Paths, name_of};
@@ -26,6 +26,47 @@ use crate::subscription::Subscription;
 const CROWD: usize = 256;
 /// Planning the scope can change the catalog, and the query is then planned again.
 const ATTEMPTS: usize = 3;
+
+/// Fails if the query cannot be derived from any scope. The reason is a label for a metric.
+fn check(shape: &Shape, plan: &Plan) -> Result<(), &'static str> {
+    if !shape.narrows_by_row(plan) {
+        Err(if shape.joined().next().is_some() { "subquery" } else { "time" })
+    } else if plan.outer().paths.iter().any(AccessPath::is_scan) {
+        Err("scan")
+    } else {
+        Ok(())
+    }
+}
+
+/// Says for `sharedview explain` whether a narrowed query is derived, given its plan and that of its scope.
+pub fn explain_narrowing(shape: &Shape, (plan, params): (Plan, Params), scope: Plan) -> String {
+    let (has_own_key, lists_groups) = (shape.has_own_key(&plan), Lens::lists_groups(&plan));
+    let bound =
+        check(shape, &plan).and_then(|()| Lens::bind(plan.into(), params, scope.into()).map_err(label));
+    if let Err(reason) = bound {
+        let why = match reason {
+            "subquery" => "it filters by a related row",
+            "time" => "a filter uses now(), or can never be true",
+            "scan" => "it or its named shape scans the table",
+            _ => "it finds its rows by other keys than its named shape does",
+        };
+        return format!(
+            "this query is not derived, and gets a subscription of its own ({reason}):\n  {why}\n"
+        );
+    }
+    let most = Tuning::default().groups_per_turn.get() / 4;
+    let conditions = [
+        has_own_key.then(|| {
+            "has no other query of the shape open, since this one has a key of its own (own_key)".to_owned()
+        }),
+        (!lists_groups).then(|| format!("reaches over {most} keys through the shape (many_groups)")),
+        Some(format!(
+            "shares the shape's values with over {CROWD} queries, and several are this one (popular)"
+        )),
+    ];
+    let conditions = String::from_iter(conditions.iter().flatten().map(|it| format!("  {it}\n")));
+    format!("this query is derived from one subscription to its named shape, unless its user\n{conditions}")
+}
 
 impl Serve {
     /// It is `None` if the shape is to have a subscription of its own.
@@ -84,11 +125,8 @@ impl Serve {
         let (front, scope_name) = (self.front(), name_of(scope));
         let planned = front.hearing.unless_let_go(host.planner.plan(shape, &[])).await;
         let Planned { plan, params, query, catalog, revised_at } = planned.map_err(Stop::Refused)?;
-        if !shape.narrows_by_row(&plan) {
-            return Err(Stop::GivesUp(if shape.joined().next().is_some() { "subquery" } else { "time" }));
-        } else if plan.outer().paths.iter().any(AccessPath::is_scan) {
-            return Err(Stop::GivesUp("scan"));
-        } else if !Lens::lists_groups(&plan) && host.audiences.is_large(scope_name) {
+        check(shape, &plan).map_err(Stop::GivesUp)?;
+        if !Lens::lists_groups(&plan) && host.audiences.is_large(scope_name) {
             return Err(Stop::GivesUp("many_groups"));
         } else if shape.has_own_key(&plan) && !(1..=CROWD).contains(&self.clients_of(host, scope_name).await?)
         {

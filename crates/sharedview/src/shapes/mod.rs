@@ -76,5 +76,8 @@ pub async fn explain(arguments: &ExplainArguments) -> Result<()> {
     let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
     let (plan, params) = schema.plan(&shape).await?;
     print!("{}", plan.explain(&params, &schema.partitions));
+    if let Some(scope) = shape.scope() {
+        print!("\n{}", sv_serve::explain_narrowing(&shape, (plan, params), schema.plan(&scope).await?.0));
+    }
     Ok(())
 }

@@ -123,6 +123,25 @@ async fn postgres_accepts_the_indexes_that_are_suggested_for_a_partitioned_table
 }
 
 #[tokio::test]
+async fn explain_says_whether_a_narrowed_query_is_derived() {
+    let postgres = Postgres::start().await.unwrap();
+    let table = "CREATE TABLE logs (id int PRIMARY KEY, team int, level int, at timestamptz);
+        CREATE INDEX ON logs (team); CREATE INDEX ON logs (at)";
+    postgres.execute(table).await.unwrap();
+    for (own, added, verdict) in [
+        ("team = 1", "level > 2", "is derived from one subscription"),
+        ("team = 1", "id = 7", "(own_key)"),
+        ("team = 1", "at > now()", "of its own (time)"),
+        ("level + 0 = 1", "level > 0", "of its own (scan)"),
+    ] {
+        let shapes = format!("shapes.it = {{ table = 'logs', where = '{own}' }}");
+        let (succeeded, said) =
+            with_file(&postgres, &shapes, &["explain", "--shape", "it", "--where", added]);
+        assert!(succeeded && said.contains(verdict), "{added}: {said}");
+    }
+}
+
+#[tokio::test]
 async fn the_check_fails_a_shape_that_no_request_could_ask_for() {
     let postgres = Postgres::start().await.unwrap();
     postgres.execute(SCHEMA).await.unwrap();
