@@ -17,6 +17,7 @@ use crate::database::Timeline;
 use crate::front::{Offset, Refetched, Response, Responses, answer};
 use crate::process::call;
 use crate::query::{Query, Rows, Seen};
+use crate::totals;
 use crate::transcripts::Transcripts;
 use crate::world::{Place, World};
 
@@ -97,6 +98,8 @@ pub struct Client {
     pub offset: Option<Offset>,
     pub refetched: Refetched,
     pub rows: Rows,
+    /// The events of the latest response that stand for all that a large transaction did to a narrowed aggregate.
+    pub sums: Vec<Event>,
 }
 
 impl Client {
@@ -227,6 +230,9 @@ impl Client {
                 self.take_sums(&events)
             }
             Response::Changes(events, through, witness) => {
+                let (sums, events): (Vec<_>, Vec<_>) =
+                    events.iter().cloned().partition(|it| it.relation == Relation::TOTALS);
+                self.sums = sums;
                 let changes = events
                     .iter()
                     .map(|event| Change::of(event, |row| self.query.read(event.relation.0.into(), row)));
@@ -292,6 +298,7 @@ impl Client {
         let mut verdicts = database.histories().map(|it| self.replay(it, from, events, (through, witness)));
         let newest = verdicts.next().expect("there is always one");
         self.rows = newest.or_else(|violation| verdicts.find_map(Result::ok).ok_or(violation))?;
+        counter!("simulation_sums_checked").increment(std::mem::take(&mut self.sums).len() as u64);
         let offset = self.offset.as_mut().expect("just seen");
         (offset.position, offset.witness) = (through, witness);
         counter!("simulation_events_checked").increment(events.len() as u64);
@@ -319,6 +326,7 @@ impl Client {
             _ => {}
         }
         let (mut rows, mut events) = (self.rows.clone(), events.iter().peekable());
+        let mut sums = self.sums.iter().map(|it| &it.candidate).peekable();
         let commits = &timeline.commits[timeline.count_through(from) - 1..timeline.count_through(through)];
         for commit in commits {
             let (at, mut written) = (commit.anchor.position, BTreeSet::new());
@@ -331,6 +339,20 @@ impl Client {
                 }
             }
             let expected = self.query.answer(&commit.state);
+            if written.is_empty()
+                && at > from
+                && self.shape.grouping.is_some()
+                && self.shape.narrowing.is_some()
+            {
+                let own = std::iter::from_fn(|| {
+                    sums.next_if(|it| (it.position, it.xid) == (at, commit.anchor.xid))
+                });
+                let differences = Vec::from_iter(own.filter_map(|it| it.after.clone()));
+                let [gone, come] = [(&rows, -1), (&*expected, 1)]
+                    .map(|(rows, sign)| rows.values().map(move |row| (&row[..], sign)));
+                totals::check_sum(&differences, gone.chain(come))?;
+                rows = Rows::clone(&expected);
+            }
             let is_replaced = self.query.is_window() && rows.len() > 1 && written.len() >= 2 * rows.len();
             counter!("simulation_windows_replaced").increment(is_replaced.into());
             if rows != *expected {
@@ -338,6 +360,7 @@ impl Client {
             }
         }
         counter!("simulation_states_checked").increment(commits.len() as u64);
+        sums.next().map_or(Ok(()), |sum| Err(format!("OutOfOrder: {sum:?}")))?;
         events.next().map_or(Ok(rows), |event| Err(format!("OutOfOrder: {event:?}")))
     }
 

@@ -1,7 +1,7 @@
 //! The last part of some seeds: aggregates that are synced again and again, under a second series of faults.
 //!
-//! Below the HTTP layer an aggregate's changes are those of its rows. So once a first sync has proved right, an ordinary client
-//! goes on from it with the rows that it stands for.
+//! Below the HTTP layer an aggregate's changes are those of its rows, or for a large transaction their sum. So once a
+//! first sync has proved right, an ordinary client goes on from it with the rows that it stands for.
 
 use std::time::Duration;
 

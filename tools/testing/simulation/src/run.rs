@@ -175,8 +175,8 @@ impl Run {
         let narrows = number < self.first_clients && number % 3 == 1 && !query.has_two_keys();
         let shape = if narrows { query.narrowed_shape(number) } else { query.shape(number) };
         let (shape, random) = (shape.into(), world.dice());
-        let (offset, refetched, rows) = Default::default();
-        Client { world, audience, number, query, shape, random, offset, refetched, rows }
+        let (offset, refetched, rows, sums) = Default::default();
+        Client { world, audience, number, query, shape, random, offset, refetched, rows, sums }
     }
 
     fn start_clients(&mut self) {

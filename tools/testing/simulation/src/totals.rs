@@ -27,51 +27,74 @@ fn number(text: &[u8]) -> i64 {
 
 /// Checks that the rows of all the pages add up to the aggregate of the query's rows, and show no trace of any other.
 pub fn check<'r>(pages: &[Row], rows: impl Iterator<Item = &'r [Option<i64>]>) -> Result<(), String> {
+    for difference in pages.iter().map(|row| Difference::from_row(row).expect("it is a difference")) {
+        let tells_of_more = |part: &Part| match part {
+            Part::Extremes { values, end: Some(end), .. } => {
+                !end.starts_with(values.last().map_or(&[0], |it| &it.0))
+            }
+            _ => false,
+        };
+        if difference.rows <= 0 || difference.parts.iter().flatten().any(tells_of_more) {
+            return Err(format!("Leak: {difference:?} tells of a row that the query lacks"));
+        }
+    }
+    check_sum(pages, rows.map(|row| (row, 1)))
+}
+
+/// Checks that some differences add up to the aggregate of the rows, each of which is added or taken away.
+pub fn check_sum<'r>(
+    pages: &[Row],
+    rows: impl Iterator<Item = (&'r [Option<i64>], i64)>,
+) -> Result<(), String> {
     let (mut given, mut expected) = (BTreeMap::<_, Totals>::new(), BTreeMap::<_, Totals>::new());
     // For each group's `min` and `max`, the last value of which every page tells.
     let mut known = BTreeMap::new();
     for difference in pages.iter().map(|row| Difference::from_row(row).expect("it is a difference")) {
         let group = difference.group.cells().next().flatten().map(number);
         let totals = given.entry(group).or_default();
-        let mut has_trace = difference.rows <= 0;
         totals.rows += difference.rows;
         for (place, part) in difference.parts.iter().enumerate() {
             match part {
                 None => {}
                 Some(Part::Count(count)) => totals.count += count,
                 Some(Part::Sum { sum, counts }) => {
-                    totals.sum = (totals.sum.0 + counts[0].1, totals.sum.1 + number(sum.as_bytes()));
+                    totals.sum = (
+                        totals.sum.0 + counts.first().map_or(0, |it| it.1),
+                        totals.sum.1 + number(sum.as_bytes()),
+                    );
                 }
                 Some(Part::Extremes { count, values, end }) => {
                     let (ours, sign) = (&mut totals.extremes[place - 2], [1, -1][place - 2]);
                     ours.0 += count;
                     values.iter().for_each(|it| *ours.1.entry(sign * number(&it.1)).or_default() += it.2);
-                    if let Some(end) = end {
-                        has_trace |= !end.starts_with(values.last().map_or(&[0], |it| &it.0));
+                    if end.is_some() {
                         let last = known.entry((group, place - 2)).or_insert(i64::MAX);
                         *last = values.last().map_or(i64::MIN, |it| sign * number(&it.1)).min(*last);
                     }
                 }
             }
         }
-        if has_trace {
-            return Err(format!("Leak: {difference:?} tells of a row that the query lacks"));
+    }
+    for (row, sign) in rows {
+        let totals = expected.entry(row[1].map(|a| a % 3)).or_default();
+        (totals.rows, totals.count) = (totals.rows + sign, totals.count + sign * i64::from(row[3] > Some(1)));
+        row[2].iter().for_each(|b| totals.sum = (totals.sum.0 + sign, totals.sum.1 + sign * b));
+        for (value, (count, values)) in [row[3], row[0].map(|id| -id)].into_iter().zip(&mut totals.extremes) {
+            *count += sign * i64::from(value.is_some());
+            value.into_iter().for_each(|value| *values.entry(value).or_default() += sign);
         }
     }
-    for row in rows {
-        let totals = expected.entry(row[1].map(|a| a % 3)).or_default();
-        (totals.rows, totals.count) = (totals.rows + 1, totals.count + i64::from(row[3] > Some(1)));
-        row[2].iter().for_each(|b| totals.sum = (totals.sum.0 + 1, totals.sum.1 + b));
-        for (value, (count, values)) in [row[3], row[0].map(|id| -id)].into_iter().zip(&mut totals.extremes) {
-            *count += i64::from(value.is_some());
-            value.into_iter().for_each(|value| *values.entry(value).or_default() += 1);
-        }
+    for (_, values) in expected.values_mut().flat_map(|totals| &mut totals.extremes) {
+        values.retain(|_, count| *count != 0);
     }
     for ((group, place), last) in known {
         for totals in [&mut given, &mut expected].into_iter().filter_map(|it| it.get_mut(&group)) {
             totals.extremes[place].1.retain(|value, _| *value <= last);
         }
     }
+    [&mut given, &mut expected]
+        .into_iter()
+        .for_each(|all| all.retain(|_, totals| *totals != Totals::default()));
     if given == expected {
         Ok(())
     } else {
