@@ -1,6 +1,6 @@
-# A count with a search is blank under repeated moves (open)
+# A count with a search is blank under repeated moves
 
-A second model's reading of [the fix for such counts](count-with-a-search-makes-leaving-a-team-late.md) found it, and that fix caused it. Its script, [`searches/count-with-a-search-is-blank-under-repeated-moves`](../../tests/known-issues/searches/count-with-a-search-is-blank-under-repeated-moves.mjs), is expected to fail.
+A second model's reading of [the fix for such counts](count-with-a-search-makes-leaving-a-team-late.md) found it, and that fix caused it.
 
 With 150,000 of 500,000 tasks moving each second, the count showed 1 to 3 values in 30 moves. Before the fix it showed them all. It is right once the moves stop. Moves that are 4 s apart, or of 30,000 rows, do no harm.
 
@@ -17,3 +17,9 @@ We built a rule that spares a count once it has met such a move while it was loa
 | 60,000 rows, 1 s apart | 15 of 15 | 15 of 15 |
 
 So it was taken back. The likely reason is that catching up on one such move takes about as long as a first sync, so the count spends its 5 s and then refetches anyway. A release build of `e2cbe868`, which always catches up, showed all 30 values, but took 1.2 to 1.4 s over a single move. It has no room to make up for a first sync. A fix seems to need a cheaper catch-up of large moves.
+
+## Fix
+
+A narrowed count is now derived, and [is sent one sum for a large move](../large-tenants.md#a-scope-gets-a-gap-for-a-large-transaction), so it never refetches for one. The script passed in its one run, and was removed. `a_count_is_sent_one_sum_for_a_team_that_its_user_joins_or_leaves` in `sv-serve` takes its place.
+
+A count with a subscription of its own still refetches as described here.
