@@ -4,6 +4,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 
 # The bugs of `4bf6f264`
 
+- [Narrow windows were late after a grant](narrow-windows-were-late-after-a-grant.md): `late/one-inbox-for-fifty-agents`
 - [The client failed on bad networks](client-fails-on-bad-networks.md), and a certificate with only a common name was refused: six scripts in `field/`
 - [A full disk stopped every write](full-disk-stops-every-write.md): `reread/full-disk-stops-every-write`
 - [A renewed token held saved writes for good](renewed-token-holds-saved-writes-for-good.md): `reread/renewed-token-holds-saved-writes-for-good`
@@ -314,7 +315,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [A cluster on new disks did not follow a restored dump](cluster-does-not-follow-a-restored-dump.md)
 - [A subscriber that began from a full copy stopped for ever](copied-subscriber-stops.md)
 - [A count by an enum ignored a guess that emptied its only group](count-by-an-enum-ignores-a-guess.md)
-- [A count with a search is blank under repeated moves (open)](count-with-a-search-is-blank-under-repeated-moves.md)
+- [A count with a search is blank under repeated moves](count-with-a-search-is-blank-under-repeated-moves.md)
 - [An on-demand filter by a Date lacked rows](date-filter-misses-microseconds.md)
 - [An on-demand join by a Date lacked partners](date-join-misses-microseconds.md)
 - [A deferred trigger missed the local settings of a handler's transaction](deferred-trigger-misses-a-local-setting.md)
@@ -452,7 +453,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [`clients/await-txid-confirms-unwritten-rows-after-a-restore`](../../tests/known-issues/clients/await-txid-confirms-unwritten-rows-after-a-restore.mjs) ([notes](await-txid-confirms-unwritten-rows-after-a-restore.md)). A build that passes it breaks plain use.
 - `operator/updates-fail-after-pg-upgrade-to-18` ([notes](updates-fail-after-pg-upgrade-to-18.md)). It was tried by hand, and not in the engine.
 - [`assumptions/generated-column-makes-the-applications-updates-fail`](../../tests/known-issues/assumptions/generated-column-makes-the-applications-updates-fail.mjs) ([notes](generated-column-makes-the-applications-updates-fail.md)). It was tried by hand, and not in the engine.
-- [`searches/count-with-a-search-is-blank-under-repeated-moves`](../../tests/known-issues/searches/count-with-a-search-is-blank-under-repeated-moves.mjs). A fix made it worse.
+- [`searches/count-with-a-search-is-blank-under-repeated-moves`](count-with-a-search-is-blank-under-repeated-moves.md). A fix made it worse. It has been fixed since for derived counts.
 - The order of groups in a missing collation, a stale `user`, a proxy without tickets, K30 to K32, and the rest of K25: fixes were built, and did more harm than the bugs.
 
 ## Weighed, with no fix built
