@@ -224,11 +224,6 @@ impl Client {
                 self.audience.lock().origins.insert(self.number, vec![(offset, self.rows.clone())]);
                 self.advance(&[], position, witness)
             }
-            Response::Changes(events, ..)
-                if events.iter().any(|event| event.relation == Relation::TOTALS) =>
-            {
-                self.take_sums(&events)
-            }
             Response::Changes(events, through, witness) => {
                 let (sums, events): (Vec<_>, Vec<_>) =
                     events.iter().cloned().partition(|it| it.relation == Relation::TOTALS);

@@ -10,7 +10,7 @@ use metrics::counter;
 use rand::prelude::*;
 use sv_model::{CommitTime, Position, Row, Witness};
 use sv_query::Shape;
-use sv_serve::{Event, Rejection, Relation};
+use sv_serve::Rejection;
 use tokio::time::sleep;
 
 use crate::client::Client;
@@ -78,30 +78,6 @@ impl Client {
                 _ => return Err("Protocol: a request for a page got none".into()),
             }
         }
-    }
-
-    /// A derived aggregate crosses a large move by its sums, which name no rows. So the client checks them, and syncs again.
-    pub fn take_sums(&mut self, events: &[Event]) -> Result<(), String> {
-        let sums = Vec::from_iter(
-            events.iter().filter(|it| it.relation == Relation::TOTALS).map(|it| &it.candidate),
-        );
-        for transaction in sums.chunk_by(|one, other| one.position == other.position) {
-            let (at, database) = (transaction[0].position, self.world.database.lock());
-            let differences = Vec::from_iter(transaction.iter().filter_map(|it| it.after.clone()));
-            let is_right = database.histories().filter(|it| at <= it.head).any(|timeline| {
-                let sides = [at.before(), at]
-                    .map(|at| self.query.answer(&timeline.commits[timeline.count_through(at) - 1].state));
-                totals::is_change(
-                    &differences,
-                    sides.each_ref().map(|rows| rows.values().map(|row| &row[..])),
-                )
-            });
-            if !is_right {
-                return Err(format!("WrongState: the sums at {at} are not what the transaction did"));
-            }
-        }
-        (self.offset, self.rows) = Default::default();
-        Ok(())
     }
 
     /// The query's rows on a timeline of which the totals are true.

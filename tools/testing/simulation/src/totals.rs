@@ -101,29 +101,3 @@ pub fn check_sum<'r>(
         Err(format!("WrongState: it has {given:?}, and not {expected:?}"))
     }
 }
-
-/// Whether the differences lead from the first rows' counts and sums to the second's.
-#[allow(dead_code, reason = "the engine's tests have no such events")]
-pub fn is_change<'r>(differences: &[Row], sides: [impl Iterator<Item = &'r [Option<i64>]>; 2]) -> bool {
-    let mut unexplained = BTreeMap::<_, [i64; 3]>::new();
-    for difference in differences.iter().map(|row| Difference::from_row(row).expect("it is a difference")) {
-        let [rows, count, sum] =
-            unexplained.entry(difference.group.cells().next().flatten().map(number)).or_default();
-        *rows += difference.rows;
-        for part in difference.parts.iter().flatten() {
-            match part {
-                Part::Count(added) => *count += added,
-                Part::Sum { sum: added, .. } => *sum += number(added.as_bytes()),
-                Part::Extremes { .. } => {}
-            }
-        }
-    }
-    for (row, sign) in
-        sides.into_iter().zip([1, -1]).flat_map(|(rows, sign)| rows.map(move |row| (row, sign)))
-    {
-        let totals = unexplained.entry(row[1].map(|a| a % 3)).or_default();
-        let own = [1, i64::from(row[3] > Some(1)), row[2].unwrap_or(0)];
-        totals.iter_mut().zip(own).for_each(|(total, own)| *total += sign * own);
-    }
-    unexplained.values().all(|totals| *totals == [0; 3])
-}
