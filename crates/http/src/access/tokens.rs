@@ -1,6 +1,6 @@
 //! Verifies JSON Web Tokens: keeps the issuer's keys, and checks the claims of a token that one of them has signed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -68,7 +68,8 @@ pub struct Keys {
 #[derive(Default)]
 struct Verified {
     keys: Arc<[VerifyingKey]>,
-    tokens: HashSet<blake3::Hash>,
+    /// Each with its [`Claims::first_seen`].
+    tokens: HashMap<blake3::Hash, u32>,
     claims: HashMap<blake3::Hash, Arc<Claims>>,
     token_bytes: usize,
 }
@@ -123,19 +124,19 @@ impl Keys {
 
     fn has_verified(&self, KeySet { keys, .. }: &KeySet, token: &blake3::Hash) -> bool {
         let verified = self.verified.read();
-        Arc::ptr_eq(&verified.keys, keys) && verified.tokens.contains(token)
+        Arc::ptr_eq(&verified.keys, keys) && verified.tokens.contains_key(token)
     }
 
     fn remember(&self, KeySet { keys, .. }: &KeySet, token: &str, all: Value) -> Arc<Claims> {
-        let (claims, hash) =
-            (Arc::new(Claims { all, first_seen: now() as u32 }), blake3::hash(token.as_bytes()));
+        let hash = blake3::hash(token.as_bytes());
         let mut verified = self.verified.write();
         if !Arc::ptr_eq(&verified.keys, keys) || verified.tokens.len() >= MAX_VERIFIED {
             *verified = Verified { keys: keys.clone(), ..Verified::default() };
         } else if verified.token_bytes > CLAIMS_BYTES {
             (verified.claims, verified.token_bytes) = Default::default();
         }
-        verified.tokens.insert(hash);
+        let claims =
+            Arc::new(Claims { all, first_seen: *verified.tokens.entry(hash).or_insert(now() as u32) });
         verified.token_bytes += token.len();
         verified.claims.insert(hash, claims.clone());
         claims
@@ -321,7 +322,9 @@ mod tests {
         let (first, keys) = (token(0, SECRETS[0]), tokens.keys.current.borrow().clone());
         let hash = blake3::hash(first.as_bytes());
         assert!(tokens.keys.known_claims(&hash).is_none() && tokens.keys.has_verified(&keys, &hash));
+        tokens.keys.verified.write().tokens.insert(hash, 7);
         assert!(tokens.verify(&first).await.is_ok_and(|token| token.user == "0"));
+        assert_eq!(tokens.keys.known_claims(&hash).unwrap().first_seen, 7);
         for _ in 0..2 {
             assert!(tokens.verify(&token(0, SECRETS[1])).await.is_err());
         }
