@@ -212,7 +212,10 @@ impl Fill {
         if let (Ok(first), Some(())) = (first, has_changes) {
             self.take_rows(read, first, || drop(answer())).await;
         }
+        let groups = [&self.rowless[..], &self.short].concat();
         drop(self);
+        // A group that is never read again would keep the ended work's memory.
+        groups.iter().for_each(|cached| _ = cached.state.lock().fill.has_ended());
         answer();
     }
 
