@@ -72,6 +72,7 @@ These are single runs of Kestrel's screens on a quiet 32-core VM, with 16 cores 
 | `f4f1414f` | a quarter | 16 | 22 | They have only scopes, and each query is planned three times. The host was noisy. |
 | `71c5cd49` | a quarter | 14 | 2.2 | Each is planned once. The engine takes 9.1 cores. |
 | `b6604a1b`, with the gaps for large moves | half | 12 | 26 | The survivor needs 8.1 cores for the steady load alone. |
+| `4bf83f8d` | a quarter | 19 | 2.05 | With all of this entry. No client lost its connection, and an edge's kill took 1.6 s. The worst 10 s had a p99 of 352 ms, where 100 is allowed. |
 
 **75,000 channels cannot be taken over in 2 s.** A query cost 75 µs to take over, and not the 25 of the estimate, so the full size would need 34 cores for those 2 s. A third of the node's time then goes on reading windows, which a lens does when a row first passes its filter, or at once if it has related rows. Planning and its meter take 9%, and decoding the queries 10%.
 
