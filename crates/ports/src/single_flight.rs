@@ -13,6 +13,7 @@ use crate::{Outage, watch};
 
 /// With this many calls under way, one for another key is refused.
 const MAX_CALLS: usize = 256;
+const OVERLAPPING_READINGS: u32 = 10;
 
 /// The calls that are under way, by key.
 pub struct SingleFlight<K, T>(Arc<Mutex<BTreeMap<K, watch::Sender<Option<T>>>>>);
@@ -74,8 +75,10 @@ struct Schedule {
     callers: AtomicU32,
     /// The number of the latest reading that has begun.
     begun: AtomicU64,
-    /// When the next may begin. It is locked for the whole of a reading.
+    /// When the next may begin.
     next_at: tokio::sync::Mutex<Instant>,
+    /// A permit for each reading that may be under way.
+    at_once: tokio::sync::Semaphore,
 }
 
 impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
@@ -87,14 +90,24 @@ impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
     /// of them. A lone caller so hardly waits.
     pub fn for_crowd(interval: Duration, crowd: u32) -> SharedReading<T> {
         let (callers, begun) = Default::default();
-        let schedule = Schedule { interval, crowd, callers, begun, next_at: Instant::now().into() };
+        let (next_at, at_once) = (Instant::now().into(), tokio::sync::Semaphore::new(1));
+        let schedule = Schedule { interval, crowd, callers, begun, next_at, at_once };
         SharedReading { readings: SingleFlight::default(), schedule: Arc::new(schedule) }
+    }
+
+    /// For a reading that waits for another shared one, which has this interval. Several may be under way, or a caller would
+    /// wait for two of those.
+    pub fn in_front_of(interval: Duration) -> SharedReading<T> {
+        let reading = SharedReading::new(interval / OVERLAPPING_READINGS);
+        reading.schedule.at_once.add_permits(OVERLAPPING_READINGS as usize);
+        reading
     }
 
     pub async fn get(&self, read: impl Future<Output = T> + Send + 'static) -> T {
         let (number, schedule) = (self.schedule.begun.load(Ordering::SeqCst) + 1, self.schedule.clone());
         schedule.callers.fetch_add(1, Ordering::Relaxed);
         let reading = async move {
+            let _permit = schedule.at_once.acquire().await;
             let mut next_at = schedule.next_at.lock().await;
             // A timer that is already due can still take a millisecond to fire.
             if *next_at > Instant::now() {
@@ -103,6 +116,7 @@ impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
             let callers = schedule.callers.swap(0, Ordering::Relaxed).clamp(1, schedule.crowd);
             *next_at = Instant::now() + schedule.interval * callers / schedule.crowd;
             schedule.begun.fetch_max(number, Ordering::SeqCst);
+            drop(next_at);
             read.await
         };
         self.readings.share(number, reading).await.expect("readings take turns, so few are under way")
@@ -147,5 +161,19 @@ mod tests {
             reading.get(call(&count)).await
         };
         assert_eq!(join_all([0, 1, 9, 11].map(read_after)).await, [0, 1, 1, 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_on_several_nodes_wait_for_about_one_interval_of_a_reading_that_the_nodes_share() {
+        let (shared, nodes) =
+            (Arc::new(SharedReading::new(SECOND)), [0; 2].map(|_| SharedReading::in_front_of(SECOND)));
+        let wait = async |number: u32| {
+            sleep(SECOND / 27 * number).await;
+            let (began, shared) = (Instant::now(), shared.clone());
+            let read = async move { shared.get(async { Instant::now() }).await };
+            nodes[number as usize % 2].get(read).await.checked_duration_since(began).expect("it is not stale")
+        };
+        let longest = join_all((0..200).map(wait)).await.into_iter().max().unwrap();
+        assert!(longest < SECOND * 12 / 10, "{longest:?}");
     }
 }

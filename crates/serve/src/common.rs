@@ -64,7 +64,7 @@ impl Common {
             store,
             ingest,
             source_head: SharedReading::new(Duration::ZERO),
-            head_of_primary: SharedReading::new(sv_ports::PRIMARY_CHECK_INTERVAL),
+            head_of_primary: SharedReading::in_front_of(sv_ports::PRIMARY_CHECK_INTERVAL),
             source_snapshot: SharedReading::new(Duration::ZERO),
             column_leases: ColumnLeases::default(),
             shapes_judge: OnceLock::new(),
