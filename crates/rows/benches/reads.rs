@@ -124,7 +124,8 @@ async fn measure(users: u64, each: u64, rows: u64) {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    for (users, each, rows) in [(1, 10, 100), (1000, 10, 100), (1, 4096, 100), (1, 1, 500_000)] {
+    let small = [(1, 10, 100), (1000, 10, 100), (500, 20, 100), (50, 200, 100)];
+    for (users, each, rows) in small.into_iter().chain([(1, 4096, 100), (1, 1, 500_000)]) {
         measure(users, each, rows).await;
     }
 }

@@ -125,7 +125,7 @@ impl RowCache {
             let begin = || self.shared.fills.begin(read, self.demand(read), may_fill);
             let Some(filling) = (may_wait && !is_last).then(begin).flatten() else { break };
             may_fill &= !filling.has_begun_one();
-            if !filling.wait(is_move, filled_bytes).await? {
+            if !filling.wait(read, self.fuel.is_some(), filled_bytes).await? {
                 break;
             }
         }
@@ -137,6 +137,7 @@ impl RowCache {
         let question = Question {
             read,
             demand: self.demand(read),
+            is_shared_move: read.priority == Priority::Move && self.fuel.is_none(),
             memory: &self.groups().memory,
             now: Instant::now(),
             order: if let Want::Ordered { range, .. } = &read.want { Some(&range.order) } else { None },

@@ -1,8 +1,8 @@
 //! Fetches the groups that a read lacks, once for the process.
 //!
 //! A fill is a task of its own, which goes on if its reader leaves. That reader waits for the first page, as it would have for
-//! the store's own answer. So does any other that would have asked the store for the same. Beyond that, a reader waits only
-//! [for a while](crate::underway), and a move not at all.
+//! the store's own answer. So does any other that would have asked the store for the same. They wait for the rest too if the
+//! store would have to sort or sift all of it. Otherwise a reader waits only [for a while](crate::underway), and a move not at all.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -28,6 +28,8 @@ const MOST_FILLS: usize = 256;
 const MOST_LONG_FILLS: usize = 8;
 /// A read that has been lost does not keep its groups from being filled for longer than this.
 const PAGE_TIME: Duration = Duration::from_secs(60);
+/// A move does not wait for so long.
+const MOVE_PAGE_TIME: Duration = Duration::from_secs(5);
 const PAGES_OF_CHANGES: usize = 4;
 const MOST_SEEN: usize = 1 << 19;
 
@@ -53,13 +55,19 @@ pub(crate) struct Filling {
 
 impl Filling {
     /// Returns whether the fills have all ended. What the read has cost the source is added to `filled_bytes`.
-    pub async fn wait(self, is_move: bool, filled_bytes: &mut u64) -> Result<bool, StoreError> {
+    pub async fn wait(self, read: &Read, is_lens: bool, filled_bytes: &mut u64) -> Result<bool, StoreError> {
         if let Some(first_page) = self.begun {
             *filled_bytes += first_page.await.unwrap_or(Ok(0))?;
         }
+        let is_move = read.priority == Priority::Move;
+        let page_time = if is_move { MOVE_PAGE_TIME } else { PAGE_TIME };
+        let needs_all =
+            (matches!(read.want, Want::Ordered { .. }) || read.filter.is_some()) && (is_lens || !is_move);
         for (mut fill, is_alike) in self.all {
-            if is_alike {
-                fill.wait_for_first_part().await;
+            if is_alike && needs_all {
+                fill.wait_while_it_advances(page_time).await;
+            } else if is_alike {
+                fill.wait_for_first_part(page_time).await;
             }
             if !(fill.has_ended() || !is_move && fill.wait().await) {
                 return Ok(false);
@@ -293,8 +301,8 @@ impl Fill {
             has_room.then_some(())?;
             turn = Some(turn.or_else(|| self.fills.long_turns.try_acquire().ok())?);
             on_slow();
-            self.doing.end_first_part();
-            // No move waits for the rest.
+            self.doing.advance();
+            // The rest must not take the turns of small moves.
             (read.after, read.priority) = (page.more, read.priority.max(Priority::Resume));
             page = self.ask(&read).await.ok()?;
         }

@@ -77,6 +77,10 @@ impl Memory {
         !self.is_below(demand, 10)
     }
 
+    pub fn is_large(&self) -> bool {
+        self.bytes() > OCCASIONAL_BYTES.min(self.all.limit() / 4)
+    }
+
     pub fn has_much_history(&self) -> bool {
         self.history.used() > FREE_HISTORY_BYTES.max(self.bytes() / 4)
     }

@@ -2,17 +2,21 @@
 
 use sv_limits::Fuel;
 
+use crate::underway::Doing;
+
 /// The work of one step, in units of about a hash lookup.
 const STEP: usize = 4096;
 
 pub(crate) struct Steps<'a> {
     fuel: Option<&'a Fuel>,
     unpaid: usize,
+    /// The work that others may be waiting for. Each step advances it.
+    pub doing: Option<Doing>,
 }
 
 impl Steps<'_> {
     pub fn new(fuel: Option<&Fuel>) -> Steps<'_> {
-        Steps { fuel, unpaid: 0 }
+        Steps { fuel, unpaid: 0, doing: None }
     }
 
     /// Counts some work, and returns whether it is time to [rest](Steps::rest).
@@ -28,6 +32,7 @@ impl Steps<'_> {
             Some(fuel) => fuel.spend(work).await,
             None => tokio::task::yield_now().await,
         }
+        self.doing.iter().for_each(Doing::advance);
     }
 
     pub async fn spend(&mut self, work: usize) {

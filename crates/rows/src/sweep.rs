@@ -17,6 +17,8 @@ const ROUND: Duration = Duration::from_secs(20);
 const HURRIED_VISITS: usize = 2048;
 /// A group stays for this long after its last read, and so does each of its indexes and changes.
 const LIFETIME: Duration = Duration::from_secs(20 * 60);
+/// In a large cache it is this. Groups that are read only once would otherwise come to outweigh those that are in use.
+const LIFETIME_IF_LARGE: Duration = Duration::from_secs(5 * 60);
 /// This is the lifetime while memory is short, and that of a group without rows.
 pub(crate) const SHORT_LIFETIME: Duration = Duration::from_secs(90);
 
@@ -76,8 +78,8 @@ impl Sweep {
     /// Returns whether the group stays. `excess` is what is left to evict, by [`Demand`].
     fn visit(&self, groups: &Groups, cached: &Arc<Cached>, now: Instant, excess: &mut [usize; 2]) -> bool {
         let (memory, state) = (&groups.memory, &mut *cached.state.lock());
-        let lifetime =
-            |is_short: bool| if is_short { SHORT_LIFETIME.min(self.lifetime) } else { self.lifetime };
+        let long = if memory.is_large() { LIFETIME_IF_LARGE } else { LIFETIME };
+        let lifetime = |is_short: bool| self.lifetime.min(if is_short { SHORT_LIFETIME } else { long });
         let (is_crowded, earliest_read) = (memory.is_crowded(state.demand), state.earliest_read.take());
         let has_no_rows = state.phase == Phase::Followed && state.rows.is_none();
         let is_filled = state.fill.has_ended();

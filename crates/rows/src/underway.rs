@@ -3,20 +3,22 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
-/// The work may have other groups that are slow to come, or be for a user whose turn is far off. So once it has taken this
-/// long, readers go to the store.
-const PATIENCE: Duration = Duration::from_millis(250);
-/// A reader who needs just the same work waits longer for its first part, but that may have been lost.
-const FIRST_PART_PATIENCE: Duration = Duration::from_secs(5);
+/// The work may have other groups that are slow to come, or be for a user whose turn is far off. So a reader goes to the store
+/// after this long, unless the store would have to do the same work.
+pub(crate) const PATIENCE: Duration = Duration::from_millis(250);
+/// A user can make their own sort crawl, and must not hold up others with it.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// Each semaphore is closed when its part has ended.
 struct Work {
     first_part: Semaphore,
     whole: Semaphore,
     began: Instant,
+    advanced_at: Mutex<Instant>,
 }
 
 /// The work is under way until this is dropped.
@@ -25,14 +27,17 @@ pub(crate) struct Doing(Arc<Work>);
 impl Doing {
     pub fn begin() -> Doing {
         let [first_part, whole] = [0; 2].map(Semaphore::new);
-        Doing(Arc::new(Work { first_part, whole, began: Instant::now() }))
+        let began = Instant::now();
+        Doing(Arc::new(Work { first_part, whole, began, advanced_at: began.into() }))
     }
 
     pub fn watch(&self) -> Underway {
         Underway(Arc::downgrade(&self.0))
     }
 
-    pub fn end_first_part(&self) {
+    /// Ends one part of the work.
+    pub fn advance(&self) {
+        *self.0.advanced_at.lock() = Instant::now();
         self.0.first_part.close();
     }
 }
@@ -40,7 +45,7 @@ impl Doing {
 impl Drop for Doing {
     fn drop(&mut self) {
         self.0.whole.close();
-        self.end_first_part();
+        self.0.first_part.close();
     }
 }
 
@@ -62,10 +67,18 @@ impl Underway {
         has_ended
     }
 
-    pub async fn wait_for_first_part(&self) {
+    pub async fn wait_for_first_part(&self, patience: Duration) {
         if let Some(work) = self.0.upgrade() {
-            _ = timeout_at(work.began + FIRST_PART_PATIENCE, work.first_part.acquire()).await;
+            _ = timeout_at(work.began + patience, work.first_part.acquire()).await;
         }
+    }
+
+    /// Returns whether the work has ended without standing still for so long.
+    pub async fn wait_while_it_advances(&self, patience: Duration) -> bool {
+        let Some(work) = self.0.upgrade() else { return true };
+        let deadline = || (*work.advanced_at.lock() + patience).min(work.began + patience.max(LONGEST_WAIT));
+        while Instant::now() < deadline() && timeout_at(deadline(), work.whole.acquire()).await.is_err() {}
+        work.whole.is_closed()
     }
 
     /// Returns whether the work has ended in time.

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use sv_model::{Key, Order, Position, Priority, Row, Table, planted};
+use sv_model::{Key, Order, Position, Row, Table, planted};
 use sv_ports::Read;
 use tokio::time::Instant;
 
@@ -19,10 +19,10 @@ use crate::sieve::{MOST_LISTS, Sieve};
 use crate::slab::Slab;
 use crate::sorted::{By, Entry, Place, Sorted};
 use crate::steps::Steps;
-use crate::underway::{Doing, Underway};
+use crate::underway::{Doing, PATIENCE, Underway};
 
-/// The store answers a read that would take more changes than this from one group. So it does a move that would first
-/// have to apply so many, or to sort so many rows.
+/// The store answers a read that would take more changes than this from one group. So it does a shared move that would
+/// first have to apply so many, or to sort so many rows.
 pub(crate) const MOST_AT_ONCE: usize = 8192;
 const WORK_UNDER_LOCK: usize = 1024;
 
@@ -30,6 +30,8 @@ const WORK_UNDER_LOCK: usize = 1024;
 pub(crate) struct Question<'a> {
     pub read: &'a Read,
     pub demand: Demand,
+    /// Whether it is one of the engine's moves, for which any number of live clients may be waiting. A lens holds up only its own.
+    pub is_shared_move: bool,
     pub memory: &'a Memory,
     pub now: Instant,
     /// Without one, rows are in the order of their primary keys.
@@ -83,9 +85,12 @@ impl Question<'_> {
             match self.look(cached)? {
                 Next::Read(view, changes, are_undone) => break (view, changes, are_undone),
                 Next::Rest(work) => steps.spend(work).await,
-                Next::Wait(work) => work.wait().await.then_some(())?,
-                Next::Make(need, base, _doing) => {
-                    Box::pin(self.make_index(cached, need, base, steps)).await?
+                Next::Wait(work) => work.wait_while_it_advances(PATIENCE).await.then_some(())?,
+                Next::Make(need, base, doing) => {
+                    steps.doing = Some(doing);
+                    let made = Box::pin(self.make_index(cached, need, base, steps)).await;
+                    steps.doing = None;
+                    made?
                 }
             }
         };
@@ -105,7 +110,7 @@ impl Question<'_> {
         let state = &mut *cached.state.lock();
         cached.covers(state, self.read).then_some(())?;
         state.note_read(self.at(), self.now, self.demand, self.memory);
-        let (count, is_move) = (state.count_through(self.at()), self.read.priority == Priority::Move);
+        let (count, is_move) = (state.count_through(self.at()), self.is_shared_move);
         let pending = count.saturating_sub(state.applied);
         (pending <= MOST_AT_ONCE || !is_move).then_some(())?;
         // While another reader has the rows, a change costs a copy of their list of blocks, so several are left to share that.
@@ -141,7 +146,7 @@ impl Question<'_> {
 
     /// It is `None` if the read must do without the index.
     fn begin_index<'a>(&self, need: Need<'a>, rows: &mut Rows, indexing: &mut Underway) -> Option<Next<'a>> {
-        let is_move = self.read.priority == Priority::Move;
+        let is_move = self.is_shared_move;
         if !indexing.has_ended() {
             return (!is_move && matches!(need, Need::Order(_))).then(|| Next::Wait(indexing.clone()));
         }

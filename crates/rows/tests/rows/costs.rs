@@ -1,9 +1,14 @@
 //! What a read costs, counted in the steps between which it lets other tasks run.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
 use futures::poll;
 use sv_limits::Scheduler;
 use sv_model::{Priority, SortType};
 use sv_ports::{Read, Store};
+use tokio::time::sleep;
 
 use crate::world::*;
 
@@ -68,4 +73,29 @@ async fn a_long_read_waits_for_its_users_turns_and_holds_up_no_move() {
         scheduler.next_round(1);
     }
     assert_eq!(steps(&world, newest(&world)).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn windows_on_a_large_group_wait_for_one_slow_fill_and_one_slow_sort() {
+    for priority in [Priority::Move, Priority::FirstSync] {
+        let (mut world, scheduler) = (World::roomy(), Scheduler::new(0, 10_000));
+        world.put((0..ROWS).map(|id| Task::typical(id, 0, 0)));
+        world.database.slowness.store(1000, Relaxed);
+        let read = async |user| {
+            let cache = world.cache.for_narrowed_queries(scheduler.fuel(user, priority));
+            cache.read(Read { priority, ..newest(&world) }).await.unwrap().items.len()
+        };
+        let give_turns = async {
+            loop {
+                sleep(Duration::from_millis(100)).await;
+                scheduler.next_round(1);
+            }
+        };
+        tokio::select! {
+            rows = join_all((0..40).map(read)) => assert_eq!(rows, [50; 40]),
+            _ = give_turns => {}
+        }
+        // The group has seven pages.
+        assert_eq!(world.store_reads(), 7);
+    }
 }

@@ -167,6 +167,20 @@ async fn the_groups_that_were_read_longest_ago_make_way_for_work_and_idle_ones_l
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_cache_keeps_an_idle_group_for_minutes_and_not_for_a_third_of_an_hour() {
+    let mut world = World::new(8 << 20, Duration::from_secs(86_400));
+    put_projects(&mut world, 180);
+    for project in 0..180 {
+        world.narrowed.read(rows_of(&world, [project])).await.unwrap();
+    }
+    let before = world.cache.bytes();
+    world.pass(4 * 60).await;
+    assert!(before > 3 << 20 && world.cache.bytes() >= before, "{before}");
+    world.pass(2 * 60).await;
+    assert!(world.cache.bytes() <= 2 << 20, "{}", world.cache.bytes());
+}
+
+#[tokio::test(start_paused = true)]
 async fn changes_are_kept_for_a_quarter_of_an_hour_and_through_new_statistics() {
     let mut world = World::roomy();
     let after = put_projects(&mut world, 2);
