@@ -47,6 +47,8 @@ const STANDSTILL: Duration = Duration::from_millis(1500);
 const HEAD_INTERVAL: Duration = Duration::from_millis(10);
 /// New streams wait for the visible head, so it is read more often than that while fewer nodes than this want it.
 const HEAD_CROWD: u32 = 10;
+/// The requests of one screen come a moment apart, and the second must not wait for a whole interval.
+const PRIMARY_CHECK_BURST: u32 = 40;
 /// The stream has this long to reach a head by itself.
 const HEAD_PATIENCE: Duration = Duration::from_millis(500);
 /// The same for the visible head.
@@ -120,7 +122,7 @@ impl Leadership {
             usage: Mutex::default(),
             head: SharedReading::new(HEAD_INTERVAL),
             visible_head: SharedReading::for_crowd(HEAD_INTERVAL, HEAD_CROWD),
-            primary_check: SharedReading::new(PRIMARY_CHECK_INTERVAL),
+            primary_check: SharedReading::with_bursts(PRIMARY_CHECK_INTERVAL, PRIMARY_CHECK_BURST),
             snapshot: SharedReading::new(HEAD_INTERVAL),
             given_head: watch::Sender::default(),
             given_visible_head: watch::Sender::default(),

@@ -74,7 +74,7 @@ pub struct SourceSnapshot {
     pub position: Position,
 }
 
-/// The least time between the new connections that [`Ingest::head_of_primary`] makes to each of the source's hosts.
+/// The least average time between the new connections that [`Ingest::head_of_primary`] makes to each of the source's hosts.
 pub const PRIMARY_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(50);
 
 /// The calls that change the catalog are idempotent. Each returns a position at which the change is in the catalog.

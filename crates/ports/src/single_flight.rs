@@ -69,13 +69,15 @@ pub struct SharedReading<T> {
 
 struct Schedule {
     interval: Duration,
+    /// Time without readings is saved up, to this much, and later readings take it in place of their pauses.
+    saved: Duration,
     /// The whole interval follows a reading that this many callers shared, and less follows one that fewer did.
     crowd: u32,
     /// How many have called since the latest reading began.
     callers: AtomicU32,
     /// The number of the latest reading that has begun.
     begun: AtomicU64,
-    /// When the next may begin.
+    /// When the next may begin, but for what is saved.
     next_at: tokio::sync::Mutex<Instant>,
     /// A permit for each reading that may be under way.
     at_once: tokio::sync::Semaphore,
@@ -89,9 +91,18 @@ impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
     /// The pause after a reading is in proportion to the callers that shared it, and reaches the interval with `crowd`
     /// of them. A lone caller so hardly waits.
     pub fn for_crowd(interval: Duration, crowd: u32) -> SharedReading<T> {
+        SharedReading::with(interval, crowd, Duration::ZERO)
+    }
+
+    /// It keeps to the interval on average. After a quiet time, so many readings follow each other without a pause.
+    pub fn with_bursts(interval: Duration, readings: u32) -> SharedReading<T> {
+        SharedReading::with(interval, 1, interval * readings)
+    }
+
+    fn with(interval: Duration, crowd: u32, saved: Duration) -> SharedReading<T> {
         let (callers, begun) = Default::default();
         let (next_at, at_once) = (Instant::now().into(), tokio::sync::Semaphore::new(1));
-        let schedule = Schedule { interval, crowd, callers, begun, next_at, at_once };
+        let schedule = Schedule { interval, saved, crowd, callers, begun, next_at, at_once };
         SharedReading { readings: SingleFlight::default(), schedule: Arc::new(schedule) }
     }
 
@@ -110,11 +121,11 @@ impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
             let _permit = schedule.at_once.acquire().await;
             let mut next_at = schedule.next_at.lock().await;
             // A timer that is already due can still take a millisecond to fire.
-            if *next_at > Instant::now() {
-                sleep_until(*next_at).await;
+            if *next_at > Instant::now() + schedule.saved {
+                sleep_until(*next_at - schedule.saved).await;
             }
             let callers = schedule.callers.swap(0, Ordering::Relaxed).clamp(1, schedule.crowd);
-            *next_at = Instant::now() + schedule.interval * callers / schedule.crowd;
+            *next_at = Instant::now().max(*next_at) + schedule.interval * callers / schedule.crowd;
             schedule.begun.fetch_max(number, Ordering::SeqCst);
             drop(next_at);
             read.await
@@ -175,5 +186,18 @@ mod tests {
         };
         let longest = join_all((0..200).map(wait)).await.into_iter().max().unwrap();
         assert!(longest < SECOND * 12 / 10, "{longest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_waits_for_nothing_and_the_average_keeps_to_the_interval() {
+        let reading = SharedReading::with_bursts(SECOND, 5);
+        for _ in 0..2 {
+            let (began, mut seconds) = (Instant::now(), Vec::new());
+            for _ in 0..9 {
+                seconds.push(reading.get(async move { began.elapsed().as_secs() }).await);
+            }
+            assert_eq!(seconds, [0, 0, 0, 0, 0, 0, 1, 2, 3]);
+            sleep(100 * SECOND).await;
+        }
     }
 }
