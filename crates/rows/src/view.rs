@@ -109,6 +109,8 @@ impl Question<'_> {
     fn look(&self, cached: &Cached) -> Option<Next<'_>> {
         let state = &mut *cached.state.lock();
         cached.covers(state, self.read).then_some(())?;
+        // Work that has ended is not charged, and this frees it.
+        _ = (state.fill.has_ended(), state.indexing.has_ended());
         state.note_read(self.at(), self.now, self.demand, self.memory);
         let (count, is_move) = (state.count_through(self.at()), self.is_shared_move);
         let pending = count.saturating_sub(state.applied);
