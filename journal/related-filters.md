@@ -37,7 +37,13 @@ The subquery then has rows that the user may not see. So this is done only if th
 - The query is a subscription of its own, and is planned for each set of values, since no recipe is made.
 - A user is charged 128 KiB of `filter_bytes_per_user` for each shape that a filter names, whatever its views take. `--view-bytes` bounds those for the node.
 - A costly condition inside a subquery is tested on all the related rows of one parent with no pause, up to the engine's limit of about a second.
-- Only the author has tried to make it reveal a hidden row.
+
+## A review
+
+A second model, which wrote none of this, read it and ran filters that fail on every hidden version of a row, while rows and memberships moved. It found no hidden row and no wrong answer, but two ways for one user to get others refused:
+
+- **A relation's columns could be repeated,** as in `(org, id, id) IN (SELECT org, issue, issue …)`, since they were compared as sets. Each spelling was another arrangement, so 63 queries used up the table's 64. A repeat is now refused. The columns' order is still free, so a relation of three columns can take six.
+- **Each choice of columns has views of its own.** Over 10,000 related rows of 1 KB, a query took 12 MB, and 23 of them filled `--view-bytes` of 256 MiB. That is not fixed.
 
 ## Tests
 

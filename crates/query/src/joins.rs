@@ -145,9 +145,11 @@ fn check_relation(subquery: &Subquery, own: &Side<'_>, parent: &Side<'_>) -> Che
     let name =
         |side: &Side<'_>, slot: Slot| side.visible.column(slot).map(|it| it.name.clone()).unwrap_or_default();
     let pairs = subquery.left.iter().flat_map(|left| left.0.iter().zip(&subquery.output.0));
-    let pairs = BTreeSet::from_iter(pairs.map(|(left, output)| (name(parent, left.0), name(own, output.0))));
+    let pairs = Vec::from_iter(pairs.map(|(left, output)| (name(parent, left.0), name(own, output.0))));
+    // Each way to repeat a column would be another arrangement, and all users share the few that a table may have.
+    let is_same = |on: &Vec<_>| on.len() == pairs.len() && on.iter().all(|pair| pairs.contains(pair));
     let mut declared = own.relations.iter().filter(|(from, _)| from == ours).map(|(_, on)| on);
-    if !pairs.is_empty() && declared.clone().any(|on| pairs == BTreeSet::from_iter(on.iter().cloned())) {
+    if !pairs.is_empty() && declared.clone().any(is_same) {
         return Ok(());
     }
     Err(match declared.next() {
@@ -155,7 +157,7 @@ fn check_relation(subquery: &Subquery, own: &Side<'_>, parent: &Side<'_>) -> Che
             let on =
                 Vec::from_iter(on.iter().map(|(left, right)| format!("{theirs}.{right} = {ours}.{left}")));
             format!(
-                "a subquery of \"{theirs}\" must be joined by a relation's columns and no others, as in {}",
+                "a subquery of \"{theirs}\" must be joined by a relation's columns, once each, and no others, as in {}",
                 on.join(" AND ")
             )
         }

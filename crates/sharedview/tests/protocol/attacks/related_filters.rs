@@ -125,6 +125,8 @@ async fn any_other_subquery_is_refused_with_what_to_change() {
         ("id + 0 IN (SELECT issue FROM notes)", "as in notes.issue = tickets.id"),
         ("EXISTS (SELECT 1 FROM notes WHERE points = 1)", "as in notes.issue = tickets.id"),
         ("(id, rank) IN (SELECT issue, points FROM notes)", "and no others"),
+        ("(id, id) IN (SELECT issue, issue FROM notes)", "once each"),
+        ("id IN (SELECT issue FROM notes n WHERE n.issue = tickets.id)", "once each"),
         ("id IN (SELECT issue FROM labels WHERE name IN (SELECT id FROM people))", "has no relation to"),
         ("id IN (SELECT issue FROM public.notes)", "name a shape"),
         ("1 = (SELECT age FROM people WHERE people.id = tickets.owner)", "write it with IN or EXISTS"),
