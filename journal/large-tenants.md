@@ -77,3 +77,15 @@ A read costs about 1 µs for each group, and a window read whenever a row left i
 - The first order by collated text in a large group took more CPU than before, 49 against 39 ms for each of 100 agents. Readers who had waited 250 ms for the cache's sort went to the store, which sorted the group again.
 - No mechanism of the engine could be deleted. Queries without a named shape still use its summaries, tallies and twins.
 - A window or a count over more than 4,096 groups gets a subscription of its own, and costs what it did.
+
+## Windows that are not derived are no better, and may be worse
+
+Two scripts have windows with no named shape, which lenses do not serve. Each ran once, on a machine with a load of 45 to 75 on 32 cores, so only the CPU times are worth much.
+
+| | `4bf6f264` | now |
+|---|--:|--:|
+| [400 filtered windows while projects change teams](bugs/moving-projects-makes-filtered-windows-late.md) | 2.4 s, and 4.0 s of CPU on 1.5 cores | **5.3 s, and 6.2 s of CPU on 1.1 cores** |
+| the same without filters | 0.7 s, and 1.5 s of CPU | 1.3 s, and 1.6 s of CPU |
+| [3,000 different windows in a storm](../tests/known-issues/late/storm-of-different-windows.mjs) | no result in 100 s | **12.3 s** |
+
+A node with so few queries has one worker, where the old engine gave a storm up to four threads. That may explain the time, but not the CPU, which was not looked into.
