@@ -1,12 +1,13 @@
-// One user sends a few dozen filters by related rows, and another user's query then gets a 503.
+// One user opens two dozen filters by related rows, and another user's query then gets a 503.
 // Promise: a user's filters are held to `filter_bytes_per_user` (docs/permissions.md).
 // Trigger: each filter tests a wide column, and another choice of narrow ones.
 // Cause: each choice of columns gets views of its own, with those columns' values. Its user is charged a flat 128 KiB.
+import { until } from '../lib.mjs';
 import { broken, JWT_SECRET, token, verdict } from '../common.mjs';
 import { start } from './support.mjs';
 
 const COLUMNS = [...'abcdefg'];
-const { node } = await start(
+const { node, connect } = await start(
   `CREATE TABLE issues (id int PRIMARY KEY, org int); CREATE INDEX ON issues (org);
   CREATE TABLE notes (id int PRIMARY KEY, org int, issue int, body text, ${COLUMNS.map((it) => `${it} int DEFAULT 0`)});
   CREATE INDEX ON notes (org); CREATE INDEX ON notes (issue);
@@ -26,13 +27,20 @@ params = [{ claim = "sub" }]`,
   ['--jwt-secret', JWT_SECRET, '--view-bytes', '256MiB'],
 );
 
-function ask(user, choice) {
+function where(choice) {
   const tests = COLUMNS.filter((_, place) => (choice >> place) & 1).map((it) => ` AND ${it} >= 0`);
-  const where = `id IN (SELECT issue FROM notes WHERE body <> ''${tests.join('')})`;
-  return node.get('/v1/shapes/issues', { bearer: token(user), offset: '-1', where });
+  return `id IN (SELECT issue FROM notes WHERE body <> ''${tests.join('')})`;
 }
 
-if ((await ask(1, 0)).status !== 200) broken('the first filter was refused');
-for (let choice = 1; choice < 40; choice++) await ask(1, choice);
-const { status } = await ask(2, 0);
-verdict(status === 200 ? [] : [`another user gets ${status} for the same first filter`]);
+const client = connect(1);
+let opened = 0;
+for (; opened < 40; opened++) {
+  let isLive = false;
+  client.query('issues', { where: where(opened) }).subscribe(({ status }) => {
+    isLive = status === 'live';
+  });
+  if (!(await until(() => isLive, 5000))) break;
+}
+if (opened === 0) broken('the first filter was refused');
+const { status } = await node.get('/v1/shapes/issues', { bearer: token(2), offset: '-1', where: where(0) });
+verdict(status === 200 ? [] : [`another user gets ${status} once ${opened} filters are open`]);
