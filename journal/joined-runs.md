@@ -1,0 +1,65 @@
+# The runs that followed the joining of the new path
+
+The parts of [the new path](new-path.md) had each been measured alone. These are the first runs of them all together, in order. [The table](time-at-c11c7339.md) has the last one in full.
+
+**Each row is one run** of `tools/benchmarks/kestrel/measure`, of about 30 s and two kills, on a machine of 32 cores that ran nothing else. The builds have frame pointers, and most runs were under `perf record`. Several changes landed between two runs, so a row shows their sum. Two runs of nearly the same engine took 9.9 and 8.4 cores, so differences under 15% mean little. No run had a wrong state, a gap or a duplicate.
+
+## Screens
+
+| build, and what was new | size | cores | GiB | workers | kills: serve node; edge | stolen cores |
+|---|---|--:|--:|--:|--:|--:|
+| `a417de2c`: the parts are joined | 1/10 | 8.5 | 5.8 | 20 | 0.8; 1.3 s | 0 |
+| the same | 1/4 | 14.0 | 12.0 | 28 | 2.7; 2.9 s | 0 |
+| the same, with `--workers 4` | 1/4 | 11.3 | 10.7 | 8 | 13; 12 s | 0 |
+| the same, with `--workers 8` | full | 15.9, with 12% of the deliveries | 37.3 | 16 | never | 0 |
+| `f4f1414f`: a standby keeps only scopes, and fewer workers start | 1/4 | 13.0 | 11.3 | 16 | 22; 14 s | 2.1 |
+| `71c5cd49`: lenses rest, related rows are derived, a query is planned once, links are paced | 1/4 | 9.1 | 8.1 | 14 | 2.2; 3.5 s | 0.6 |
+| `3749ee2e`: nodes are balanced by load | 1/2 | void | 15.7 | 12 | never | 12.5 |
+| `75be67ff`: heartbeats share one grid, a batch visits only busy plans, a screen waits once for the source | 1/2 | 13.6 | 14.7 | 12 | 26; 18 s | 0 |
+| `4bf83f8d`: derived queries linger, and workers are started for a takeover | 1/4 | 9.9 | 8.6 | 19 | 2.0; 1.6 s | 0.4 |
+| `c11c7339`, with another seed | 1/4 | 8.4 | 8.2 | 20 | 1.0; 1.6 s | 0 |
+| the same | full | 15.6, with 26% of the deliveries | 31.3 | 33 | never | 0 |
+
+## The older mixes, at full size
+
+| build | mix | cores | GiB | workers | p50; worst p99 | kills: serve node; edge |
+|---|---|--:|--:|--:|--:|--:|
+| `a417de2c` | standard | 11.7 | 7.6 | 37 | 6.6; 57 ms | 0.8; 1.3 s |
+| the same, with `--workers 1` | standard | 8.8 | 6.1 | 2 | 6.9; 248 ms | 1.8; 1.5 s |
+| `71c5cd49` | standard | 9.9 | 6.7 | 14 | 6.6; 76 ms | 0.3; 0.4 s |
+| `a417de2c` | rough | 14.8 | 14.5 | 46 | 15; 3,736 ms | 1.1; 1.4 s |
+| `f4f1414f`, with 4 cores stolen | rough | 12.9 | 11.3 | 16 | 15; 205 ms | 1.0; 1.4 s |
+
+**Rough took 8.0 cores at `4bf6f264`, so the new path has made it dearer.** Neither mix was run on a later build than these. In the standard mix the edges take 4.3 cores, of which 42% is `sendto`, and the links take 1.7 on the serve nodes.
+
+## What the profiles showed
+
+- **Workers were the first cost.** They were started while the clients gathered, and each was then under 20% busy. Each paid 1 µs (standard) to 2.8 µs (rough) to apply every commit, and kept its own copy of the large views.
+- **Few workers are no cure.** With four on each node a quarter took 2.7 cores less, but the survivor of a kill was 13 s late. Starting them by a 10 s average had the same fault. Workers are now started for the queries that a node stands by for.
+- **An opening was planned three times.** With one plan, and the other changes of `71c5cd49`, it fell from 2,590 µs at a tenth to 1,100 at a quarter.
+- **Idle clients took 1.6 cores at a quarter.** The first guess was that every commit sent each channel a checkpoint. It was the heartbeats, whose grid differed for each channel. One grid halved the cost, and a delivery then read 93 µs in place of 54, probably because it no longer shared a heartbeat's wake-up.
+- **A new person's first screen took 300 ms on an idle engine.** It waited for five checks of the primary in a row. It now takes about 105 ms.
+- **NATS and the ingester each take about half a core at any rate of commits,** since their cost is for each batch. A commit's cost at a tenth therefore overstates that at full size.
+
+## The support desk
+
+These are from `sweep --scenario tenants`, in microseconds of CPU, with one run for each build. The runs of `4bf6f264` and `4bf83f8d` were stopped before their grants had ended.
+
+| | `4bf6f264` | `75be67ff` | `4bf83f8d` |
+|---|--:|--:|--:|
+| a first screen: small tenants; large | 11,252; 153,043 | 8,927; 22,247 | 8,889; 21,077 |
+| a further query: small; large | 1,596; 286,498 | 749; 19,393 | 671; 20,660 |
+| a delivery | 292 | 268 | 314 |
+| a resume: small; large | **648; 731** | 2,223; 3,337 | 1,627; 2,471 |
+| a small tenant's first screen, typical ms | **30** | 52 | 52 |
+
+Resumes and the wait for a small first screen are worse than they were.
+
+## Changes to Kestrel
+
+- **A broadcast** is now a 150th of the run's clients, and no longer of the named profile's. The judge was at fault: at a tenth no commit could reach 1,000 clients, so the gate was never measured. The named profiles are unchanged. In a smaller run the widest commits now have the broadcast's limit, as they do at full size.
+- **Three failures at the peak** are new overloads: `surge`, `slow-node` and `new-node`. Each has been run once, at the size of `smoke` on a busy machine, and was exact. The first two passed. In the third the node had its share and no delivery took 2 s, but the usual gates failed afterwards while the machine's load was over 100.
+- **Still missing** are the hot row, the million rows under `screens`, the outage of Postgres, and an edge that is added.
+- **`screens` with Postgres** gives the generator 11 cores in place of 6, since it needs about 8 at full size. That run has not been made.
+
+Somebody who did not write them read three earlier changes for their strictness. `d4148e38` mends the matching of waits, and loosens nothing. `6319a7a3` verifies fewer TLS signatures, which no gate judges, and counts more as the generator's own delay, which is never taken off a time. `b7c6d6c1` loosens only the `load` gate of `screens`: a storm counts once it is committed, whether or not a screen shows it. `exact` still checks what it should have delivered.
