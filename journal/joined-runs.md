@@ -39,7 +39,7 @@ The parts of [the new path](new-path.md) had each been measured alone. These are
 - **An opening was planned three times.** With one plan, and the other changes of `71c5cd49`, it fell from 2,590 µs at a tenth to 1,100 at a quarter.
 - **Idle clients took 1.6 cores at a quarter.** The first guess was that every commit sent each channel a checkpoint. It was the heartbeats, whose grid differed for each channel. One grid halved the cost, and a delivery then read 93 µs in place of 54, probably because it no longer shared a heartbeat's wake-up.
 - **A new person's first screen took 300 ms on an idle engine.** It waited for five checks of the primary in a row. It now takes about 105 ms.
-- **NATS and the ingester each take about half a core at any rate of commits,** since their cost is for each batch. A commit's cost at a tenth therefore overstates that at full size.
+- **NATS and the ingester each take 0.4 to 0.9 core at any rate of commits,** since their cost is for each batch. A commit's cost at a tenth therefore overstates that at full size.
 
 ## The support desk
 

@@ -2,7 +2,7 @@
 
 This is the table for [the new path](new-path.md), to set beside [that of `4bf6f264`](time-at-4bf6f264.md). The machine, the log producer and the limits are the same as there. The engine had 16 cores and the generator the other 16. It was built with frame pointers, and its only flag that is not a default was `--max-subscriptions`. No fleet was run.
 
-**The full size still fails.** The engine makes a quarter of its deliveries and never catches up. A quarter of the size passes every gate on time until a node is killed. [The runs before these](joined-runs.md) show what each change gained.
+**The full size still fails.** The engine makes a quarter of its deliveries and never catches up. A quarter of the size is within the limits on time until a node is killed. [The runs before these](joined-runs.md) show what each change gained.
 
 **Each column is one run,** of 25 or 30 s and then two kills. The host stole under 0.1 core while they were measured.
 
@@ -72,7 +72,7 @@ Idle clients cost another 0.8 core, which is their heartbeats.
 ## Why the last were last, and what stands in the way
 
 - **At full size there is too much work.** Half the size takes 13.6 cores, of which NATS and the producer take 1.1 at any size. So the full size needs about 25. The aim is 13.
-- **No one function is left to remove.** At half size a serve node spends 16% on taking changes into narrowed queries and refilling their windows, 15% on admitting queries and reading first pages, 13% on following the log in each worker, 11% on the engine's deliveries and catch-ups, 11% on links, and 9% on encoding and compressing. Half of an edge's time is writes to sockets. On loopback those also wake the reader, which a real network would not charge to the edge.
+- **No one function is left to remove.** At half size a serve node spends 16% on taking changes into narrowed queries and refilling their windows, 15% on admitting queries and reading first pages, 13% on following the log in each worker, 11% on the engine's deliveries and catch-ups, 10% on links, and 9% on encoding and compressing. Half of an edge's time is writes to sockets. On loopback those also wake the reader, which a real network would not charge to the edge.
 - **Each worker follows the whole log.** With 33 workers on 16 cores, the copies compete with the work that they were started for.
 - **Overload feeds itself.** At full size a channel went 6 s without a heartbeat 192,582 times, and its client connected again.
 - **After a kill, new work queues behind resumes.** A resumed query cost about 75 µs at `71c5cd49`, and 30% of that was reading its window again. The edge's kill comes 8 s after the serve node's, so one node takes it all.
