@@ -22,6 +22,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [The row cache had a change twice](row-cache-repeated-a-change.md), before it was released
 - [A grant beside a migration hid a later one](grant-beside-a-migration-hid-a-later-one.md), and an idle session took its check to be late
 - [Joins of locked tables delayed the others](locked-joins-filled-the-pools-queue.md)
+- [A query with related rows could skip changes](paused-follower-skips-changes.md)
 - [A late worker said `up-to-date`](late-worker-said-up-to-date.md), before it was released
 - [A subscriber of a standby stopped at the upgrade](subscriber-of-a-standby-stops-at-the-upgrade.md): `reread/subscriber-of-a-standby-stops-at-the-upgrade`
 - [One client of a proxy vouched for another](one-proxied-client-vouches-for-another.md), and [a handle from an earlier release had no term](old-handle-has-no-term.md)

@@ -382,7 +382,8 @@ impl Follower {
 
     fn report(&mut self, is_finished: bool, tuning: &Tuning, common: &mut Common) {
         let (request, subscription) = (self.id, self.subscription);
-        let through = self.held_at().filter(|_| !is_finished).unwrap_or(self.through);
+        // The views can be ahead of its own rows, so its next step may be beyond the last that it can take.
+        let through = self.held_at().filter(|_| !is_finished).map_or(self.through, |it| it.min(self.through));
         let effect = match &mut self.goal {
             Goal::Live => {
                 if is_finished {
