@@ -198,6 +198,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Lenses](lenses.md): narrowed queries are derived from their named shape's subscription, exactly. They lost until plans were shared.
 - [Narrowed queries in large tenants](large-tenants.md): gaps for large moves, tallies that readers keep, and what a support desk costs.
 - [What one narrowed query costs](resting-lenses.md): a lens rests with its scope, is planned once, and lingers for its client.
+- [Tests that changed with the new path](tests-changed-with-the-new-path.md): what each no longer shows, by a reader who changed none.
 - [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.
 - [Filters by a related row](related-filters.md): a client's subquery is the named shape's own filter, with the client's conditions tested last.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.
