@@ -63,3 +63,37 @@ Resumes and the wait for a small first screen are worse than they were.
 - **`screens` with Postgres** gives the generator 11 cores in place of 6, since it needs about 8 at full size. That run has not been made.
 
 Somebody who did not write them read three earlier changes for their strictness. `d4148e38` mends the matching of waits, and loosens nothing. `6319a7a3` verifies fewer TLS signatures, which no gate judges, and counts more as the generator's own delay, which is never taken off a time. `b7c6d6c1` loosens only the `load` gate of `screens`: a storm counts once it is committed, whether or not a screen shows it. `exact` still checks what it should have delivered.
+
+## Exactness at `5d191ac5`
+
+The simulation passed 1,000 seeds of `screens`, 1,500 of `streams`, 1,500 of `faults` and 600 of `users`.
+
+The checker of [the last check of the promises](promises-at-e2cbe868.md), which shares no code with the tests, ran six profiles once each, for 100 s, with 24 clients. They ran side by side, and beside a build. It compared 298,000 states with Postgres's answers, and none was wrong. That is its light load, and no new check of every promise.
+
+Five profiles passed: no faults, faults of nodes, of the network, promotions, and migrations with faults of nodes. The mix of all failed for two reasons. Seven aggregates by an enum refetched at a new label, which is a known issue. And a restarted node waited for good, because the checker had changed the file of shapes without raising its `revision`, which a cluster now refuses.
+
+## Beside `4bf6f264`, at `6049e7a5`
+
+These ran in this order, in one benchmark, with `SEED=9101 tools/benchmarks/kestrel/measure`. Times are in milliseconds, and include the kills. "Stolen" is the cores that the host took away.
+
+| load | build | cores | GiB | p50 | p99 | worst 10 s | serve kill | edge kill | stolen |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| screens/10 | old | 9.6 | 6.3 | 59 | 3,047 | 4,784 | 7,963 | 10,551 | 10.6 |
+| | new, void | 5.9 | 4.6 | 23 | 676 | 840 | 1,294 | 2,589 | 18.8 |
+| | old | 8.1 | 6.1 | 145 | 34,603 | 38,535 | 43,516 | 39,584 | 15.4 |
+| | new | 6.0 | 4.3 | 12 | 659 | 946 | 860 | 2,802 | 11.6 |
+| | old | 9.2 | 6.5 | 107 | 4,915 | 7,176 | 11,010 | 11,010 | 11.3 |
+| | new | 6.2 | 4.5 | 13 | 137 | 297 | 565 | 1,565 | 15.6 |
+| standard | old | 6.7 | 6.5 | 7.6 | 57 | 41 | 79 | 1,409 | 1.7 |
+| | new | **8.3** | 6.4 | 6.9 | 61 | **81** | 234 | 426 | 0.8 |
+| rough | old | 9.7 | 11.0 | 13.6 | 131 | 137 | 516 | 1,614 | 2.5 |
+| | new | **12.0** | 11.0 | 15.4 | 146 | **206** | **2,179** | 954 | 4.5 |
+| screens/10, 180 s | new | 6.0 | 4.6 | 3.8 | 12 | 123 | 216 | 1,237 | 0.1 |
+| screens/20, 180 s | new | 4.0 | 2.9 | 4.2 | 11 | 63 | 177 | 750 | 0.1 |
+| screens/4 | new | 9.7 | 8.2 | 5.4 | 852 | 1,065 | 1,548 | 2,540 | 0.6 |
+| screens, with 23 cores for the engine | new | 21.5 | 33.9 | 64,750 | 75,497 | 76,546 | 111,673 | 73,925 | 1.8 |
+
+- **Only the twentieth passed every gate.** The tenth missed `latency` and `patience`.
+- The first six runs lost a third to a half of the machine, so their times say only that the new build copes better with that.
+- **The standard and rough mixes take 24% more cores than they did,** mostly on the serve nodes, and their worst periods are later. Their clients share subscriptions, which edges used to fan out, and each worker follows the whole log. The rough mix's serve kill also disconnected four clients.
+- The full size collapsed on 23 cores as it had on 16. No state was wrong, but 768,814 deliveries were still missing at the end, and 234 queries had refetched. Every other run was exact.

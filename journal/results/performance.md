@@ -245,3 +245,45 @@ We have not run this. With 15 million clients, 4 million subscriptions and 10 mi
    With more store nodes it makes more and smaller calls, and must wait for the slowest.
 
 We do not expect the serve nodes themselves to be a problem. They share nothing with each other. When we grew the load by a factor of 16, their CPU and memory, and the cost of subscriptions, grew in proportion.
+
+## As the manual gave them for `4bf6f264`
+
+The machine is a VM with 32 AMD EPYC cores, on a shared host. It runs the engine, Postgres 18 with `fsync` on, three NATS servers and the clients, over loopback. There are 150,000 clients, 25,000 commits a second and 10 million rows. A change is timed from its commit until a client could show it.
+
+- The **standard** mix has nested subqueries, teams of 40,000, and clients that come and go.
+- The **rough** mix adds busy subqueries, large transactions, more kinds of filter, windows and channels.
+- The **screens** mix adds people using the application, each with twelve queries, a token and TLS.
+
+```sh
+make bench PROFILE=machine ARGS='--rows 10000000 --seconds 30 --writers 64 --client-cores 9 --engine-cores 11'
+# rough: --mix dependencies,batches,filters,windows,channels --client-cores 7 --engine-cores 12
+# screens: --mix screens
+```
+
+Each cell is the range of three runs, which took turns with three of the last release. Our targets are for Kestrel's defaults, which are harder: 180 s, 30 million rows, 250 writers, and cores shared with Postgres.
+
+| rough mix | `4bf6f264` | `e2cbe868` | our target |
+|---|--:|--:|--:|
+| A change, median | 23–29 ms | 29–35 ms | 15 ms |
+| A change, p99 of the worst 10 s | **268–436 ms** | 164–283 ms | 100 ms |
+| The slowest change | 0.6–1.2 s | 0.6–1.4 s | 2 s |
+| A first sync, p99 | 391–860 ms | 436–508 ms | 250 ms |
+| Recovery from a killed serve node | 0.3–0.4 s | 0.4–0.6 s | 2 s |
+| Recovery from a killed edge | 1.3–1.8 s | 1.1–1.6 s | 2 s |
+| Engine cores | 8.3–8.9 | 7.6–8.9 | 5 |
+| Peak memory | 9.7–10.0 GiB | 9.6–9.9 GiB | 12 GiB |
+
+| standard mix | `4bf6f264` | `e2cbe868` | our target |
+|---|--:|--:|--:|
+| A change, median | 12–18 ms | 13–18 ms | 6 ms |
+| A change, p99 of the worst 10 s | 50–190 ms | 56–229 ms | 50 ms |
+| The same for a change that reaches thousands of clients | 120–215 ms | 130–373 ms | 150 ms |
+| A first sync, p99 | 113–258 ms | 120–226 ms | 50 ms |
+| Recovery from a killed serve node | 0.1–0.2 s | 0.1–0.2 s | 1 s |
+| Recovery from a killed edge | 1.4–1.5 s | 1.4–1.7 s | 1 s |
+| Engine cores | 5.5–7.0 | 5.9–6.1 | 3.5 |
+| Peak memory | 6.0 GiB | 6.0–6.2 GiB | 12 GiB |
+
+The engine misses several of [our targets](../../tools/benchmarks/kestrel/README.md#gates). This machine is also barely large enough for the test. Five of the standard mix's six runs were void, because the clients' own delay was too large. In half of [all the runs](../bugs/costs-since-e2cbe868.md), part of the load fell 2 to 24% short.
+
+**The screens mix fails at this size,** and at three tenths of it: changes fall minutes behind, and do not catch up. A fifth of it takes the 13 cores that are our target for the whole. [The journal](../screens.md#where-it-collapses) has one run of each size.
