@@ -225,7 +225,7 @@ impl Gateway {
         }
     }
 
-    async fn classify(&self, error: &StoreError, began: Instant) -> ReadFailure {
+    pub async fn classify(&self, error: &StoreError, began: Instant) -> ReadFailure {
         let store = self.rows.clone();
         let is_out_of_reach = self.is_out_of_reach.get(async move { store.is_out_of_reach().await });
         match error {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_engine::{Engine, Reason, SubscriptionId, TICK, Unanswered};
+use sv_engine::{Engine, ReadFailure, Reason, SubscriptionId, TICK, Unanswered};
 use sv_lens::{Lens, Reach, Source, Watch};
 use sv_limits::Fuel;
 use sv_model::{Cursor, Group, Page, Position, Priority, Row, Want};
@@ -97,7 +97,8 @@ impl<'a> ScopeReader<'a> {
                 }
                 Err(error) => {
                     front.note_failed_read();
-                    if began.elapsed() >= self.patience() {
+                    let failure = self.narrowed.host.node.gateway.classify(&error, began).await;
+                    if began.elapsed() >= self.patience(failure) {
                         return Err(Refusal::from(error).into());
                     }
                     sleep(began.elapsed().clamp(TICK, LONGEST_PAUSE)).await;
@@ -111,10 +112,15 @@ impl<'a> ScopeReader<'a> {
         self.client.front.config.tuning.groups_per_turn.get() / 4
     }
 
-    /// How long it waits out an outage of the store. A client that is sent away must bring the same work to another node.
-    fn patience(&self) -> Duration {
+    /// How long it waits out an outage of the store, as a subscription would. A client that is sent away must bring the same
+    /// work to another node, which helps only if that one can reach the store.
+    fn patience(&self, failure: ReadFailure) -> Duration {
         let config = &self.client.front.config;
-        if self.is_live { config.lease } else { config.tuning.short_outage.get() }
+        match failure {
+            _ if !self.is_live => config.tuning.short_outage.get(),
+            ReadFailure::Unreachable => config.lease,
+            _ => 3 * config.lease,
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use sv_model::{Position, Row};
 use sv_serve::{Channel, Config, Feed, Operation, Refusal, Serve, Subscription, Update};
 
 use crate::channels::{synced, tasks};
-use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, put, visible_to};
+use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
 use crate::world::{shape, values};
 
 fn with_lenses() -> Config {
@@ -88,6 +88,27 @@ async fn a_window_is_refilled_from_the_position_of_the_change_that_emptied_it() 
         [(gone, 10), (come, 12), (gone, 12), (come, 13)]
     );
     assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_live_window_waits_out_the_store_for_as_long_as_a_subscription_does() {
+    for (seconds, expected) in
+        [(88, Some(vec![(Operation::Delete, 10), (Operation::Insert, 12)])), (93, None)]
+    {
+        let world = kestrel();
+        world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+        world.commit((10..20).map(|task| put(TASKS, task, 7, 1)));
+        let serve = world.serve(Config { cached_row_bytes: 0, ..with_lenses() }).await;
+        let (_, mut feed) = open(&screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await).await;
+        assert!(feed.next().await.unwrap().current);
+        world.0.lock().store_is_away = true;
+        let end = world.commit([put(TASKS, 10, 7, 2)]);
+        let client = tokio::spawn(async move { changes_through(&mut feed, end).await });
+        pass_time(&world, seconds).await;
+        world.0.lock().store_is_away = false;
+        pass_time(&world, 2).await;
+        assert_eq!(client.await.unwrap().ok(), expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
