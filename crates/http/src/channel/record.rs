@@ -39,6 +39,8 @@ pub struct Record {
     encoding: Encoding,
     pub heartbeat: Duration,
     shapes: Vec<Recorded>,
+    /// The names of shapes that have gone or been renewed, under which the worker may still have written something.
+    former_names: Vec<Arc<ShapeName>>,
     next_key: Key,
     /// The client's last checkpoint on an earlier connection, and a handle of the history that its latest is in.
     cursor: Position,
@@ -105,6 +107,7 @@ impl Record {
             encoding,
             heartbeat,
             shapes,
+            former_names: Vec::new(),
             next_key,
             cursor,
             cursor_handle,
@@ -206,12 +209,20 @@ impl Record {
     }
 
     fn forget(&mut self, key: Key) {
-        let kept_as = self.shapes.extract_if(.., |it| it.key == key).find_map(|it| it.resumption?.kept_as);
+        let gone = self.shapes.extract_if(.., |it| it.key == key).find_map(|it| it.resumption);
+        let (name, kept_as) = gone.map(|it| (it.name, it.kept_as)).unwrap_or_default();
+        self.remember(name);
         if let Some((standby, kept_as)) = self.call().and_then(Call::standby).zip(kept_as)
             && self.kept().all(|(other, _)| other != kept_as)
         {
             standby.send(Order::Forget(kept_as));
         }
+    }
+
+    fn remember(&mut self, name: Option<Arc<ShapeName>>) {
+        let mut present = self.shapes.iter().filter_map(|it| it.resumption.as_ref()?.name.as_ref());
+        let name = name.filter(|name| !self.former_names.contains(name) && present.all(|it| it != name));
+        self.former_names.extend(name);
     }
 
     /// Begins a shape's renewal, and returns the URL that it is to be authorised by. The old permit goes first, so that a
@@ -227,7 +238,9 @@ impl Record {
         let Some(shape) = self.shapes.iter_mut().find(|it| it.id == id) else { return };
         shape.permit = permit;
         if let Some((resumption, kept)) = shape.resumption.as_mut().zip(kept) {
-            (resumption.warrant, resumption.name) = (kept, warrant.shape.name.clone());
+            resumption.warrant = kept;
+            let former = std::mem::replace(&mut resumption.name, warrant.shape.name.clone());
+            self.remember(former);
         }
         self.send(Order::Renew(id, Box::new(warrant)));
     }
@@ -242,7 +255,8 @@ impl Record {
 
     /// Returns whether there were any. The worker must then be left, since it may have sent more of them.
     pub fn end_withdrawn_shapes(&mut self) -> bool {
-        let (Worker::Called(call), mut has_any) = (&self.worker, false) else { return false };
+        let Worker::Called(call) = &self.worker else { return false };
+        let mut has_any = self.former_names.iter().any(|name| call.has_withdrawn(&Some(name.clone())));
         for Recorded { id, resumption, .. } in &mut self.shapes {
             if let Some(it) = resumption.as_mut().filter(|it| call.has_withdrawn(&it.name)) {
                 it.ending.get_or_insert_with(|| NodeFrame::ended_text(*id, WITHDRAWN.into()).into());
@@ -358,11 +372,12 @@ impl Record {
         if call.take_offer() { self.reopen() } else { Bytes::new() }
     }
 
-    /// Removes the shapes that were about to end, and returns their last frames.
+    /// Removes the shapes that were about to end, and returns their last frames. The worker must have been left.
     fn take_endings(&mut self) -> Bytes {
         let ending = |it: &Recorded| Some((it.key, it.resumption.as_ref()?.ending.as_ref()?.to_vec()));
         let endings = Vec::from_iter(self.shapes.iter().filter_map(ending));
         endings.iter().for_each(|(key, _)| self.forget(*key));
+        self.former_names = Vec::new();
         self.encode(&Vec::from_iter(endings.into_iter().map(|it| NodeFrame::Text(it.1)))).unwrap_or_default()
     }
 

@@ -48,6 +48,26 @@ pub struct Edge {
 struct Shapes {
     edition: Option<Edition>,
     judge: Option<Arc<dyn ShapesJudge>>,
+    /// The latest edition that each node has sent.
+    sent: BTreeMap<NodeId, Edition>,
+    former_epoch: Option<Epoch>,
+}
+
+impl Shapes {
+    /// The edition that a node has sent, if the edge should now go by it. Two epochs have no order, so the nodes that hear
+    /// the log decide between them. One that was cut off may bring an epoch that has ended, with its looser policies.
+    fn news_from(&self, node: NodeId, has_just_come: bool, placement: &Placement) -> Option<&Edition> {
+        let edition = self.sent.get(&node)?;
+        let Some(known) = &self.edition else { return Some(edition) };
+        if edition.epoch == known.epoch {
+            return (has_just_come && !edition.precedes(known)).then_some(edition);
+        }
+        let hears = |node: &NodeId| placement.nodes.get(node).is_some_and(ServeNode::hears_log);
+        let is_upheld = self.sent.iter().any(|(node, it)| it.epoch == known.epoch && hears(node));
+        let is_new = self.former_epoch != Some(edition.epoch);
+        if hears(&node) { is_new || !is_upheld } else { has_just_come && is_new && !is_upheld }
+            .then_some(edition)
+    }
 }
 
 impl Edge {
@@ -131,6 +151,7 @@ impl Edge {
         metrics::counter!("sharedview_edge_links_lost_total").increment(1);
         let mut placement = self.placement.lock();
         placement.nodes.remove(&node);
+        self.shapes.lock().sent.remove(&node);
         placement.judge_nodes();
         drop(placement);
         link.close();
@@ -141,11 +162,14 @@ impl Edge {
         let sender = placement.nodes.get_mut(&node).expect("its link is open");
         (sender.heard, sender.reached) = (Instant::now(), reached);
         report.into_iter().for_each(|report| sender.take_report(report));
-        let Some(edition) = edition else { return };
-        let Shapes { edition: known, judge } = &mut *self.shapes.lock();
-        if known.as_ref().is_some_and(|known| edition.precedes(known)) {
+        if report.is_none() && edition.is_none() {
             return;
         }
+        let (shapes, has_just_come) = (&mut *self.shapes.lock(), edition.is_some());
+        shapes.sent.extend(edition.map(|edition| (node, edition)));
+        let Some(edition) = shapes.news_from(node, has_just_come, &placement).cloned() else { return };
+        let Shapes { edition: known, judge, former_epoch, .. } = shapes;
+        *former_epoch = known.as_ref().map(|it| it.epoch).filter(|it| *it != edition.epoch).or(*former_epoch);
         let (new, former) = (&edition.catalog, known.take().unwrap_or_default().catalog);
         if let Some(judge) = judge
             && (new.named_shapes != former.named_shapes || new.policies != former.policies)

@@ -94,6 +94,10 @@ impl ServeNode {
         }
     }
 
+    pub fn hears_log(&self) -> bool {
+        self.report.hears_log
+    }
+
     /// A node that is late counts as full, whatever it is waiting for.
     fn load(&self) -> Option<u8> {
         match self.condition {

@@ -66,7 +66,7 @@ pub struct Inner {
     pub newest: Option<Position>,
     /// The batches that a follower can resume from, if any are kept.
     pub saved: Option<Vec<Arc<Batch>>>,
-    followers: Vec<mpsc::UnboundedSender<LogEvent>>,
+    pub followers: Vec<mpsc::UnboundedSender<LogEvent>>,
 }
 
 impl World {

@@ -2,6 +2,7 @@
 
 mod clients;
 mod takeover;
+mod withdrawals;
 
 use std::sync::Arc;
 use std::time::Duration;
