@@ -25,7 +25,7 @@ fn micros<T>(work: impl Fn() -> T) -> f64 {
 /// All that a node does with a shape whose text it knows, apart from a search of its map.
 #[inline(never)]
 fn bind(recipe: &Recipe, shape: &Shape) -> impl Sized + use<> {
-    (shape.text(), recipe.params(shape).expect("they are its own values"), recipe.query_hash(shape))
+    (recipe.params(shape).expect("they are its own values"), recipe.query_hash(shape))
 }
 
 fn main() {

@@ -35,6 +35,7 @@ mod scans;
 mod scope;
 mod screen;
 mod targets;
+mod values;
 
 pub use aggregate::{Aggregate, AggregateFunction, Difference, Fold, Grouping, Part, ResultColumn};
 pub use clock::{Crossed, TimeColumn, TimeCondition, TimeRange};
@@ -56,16 +57,13 @@ pub use screen::Screen;
 pub use sv_expr::{Filter, Origin, Params, RowMemo, SECOND_ROW, SelectId, Subqueries, junction, might_equal};
 pub use sv_model::EvalError;
 use sv_model::value;
+pub use values::Values;
 
 /// A collision-resistant hash, the same on every node and in every build.
 pub type Digest = [u8; 16];
 
 fn digest(value: &impl serde::Serialize) -> Digest {
-    let hash = blake3::hash(&encode(value, Vec::with_capacity(1024)));
+    let hash =
+        blake3::hash(&postcard::to_extend(value, Vec::with_capacity(1024)).expect("plain data encodes"));
     *hash.as_bytes().first_chunk().expect("32 bytes")
-}
-
-/// Appends the value to the bytes.
-fn encode(value: &impl serde::Serialize, bytes: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(value, bytes).expect("plain data encodes")
 }

@@ -74,43 +74,6 @@ impl Shape {
             + related.sum::<usize>()
     }
 
-    /// All that decides its plan apart from its values, which are those of its parameters and its limit. It is good only
-    /// for telling shapes apart in one process.
-    pub fn text(&self) -> Vec<u8> {
-        // A new field must be written, or be named here.
-        fn write(shape: &Shape, text: Vec<u8>) -> Vec<u8> {
-            let Shape {
-                table,
-                filter,
-                params,
-                origins,
-                columns,
-                replica,
-                window,
-                grouping,
-                permission,
-                narrowing,
-                lookup_columns,
-                relations,
-                name: _,
-                is_scope: _,
-            } = shape;
-            let narrowing =
-                narrowing.as_deref().map(|Narrowing { filter, params, queryable_columns, joins }| {
-                    // A filter with subqueries has no recipe.
-                    (filter, Numbers(params), queryable_columns, joins.is_some())
-                });
-            let order = window.as_ref().map(|Window { order_by, limit: _ }| order_by);
-            let own = (table, filter, Numbers(params), origins, columns, replica, permission, lookup_columns);
-            let text = crate::encode(&(narrowing, order, grouping, own, relations.len()), text);
-            // A relation's limit decides whether it may be `one`.
-            relations.iter().fold(text, |text, Related { link, shape }| {
-                write(shape, crate::encode(&(link, shape.window.as_ref().map(|it| it.limit)), text))
-            })
-        }
-        write(self, Vec::with_capacity(1024))
-    }
-
     fn trimmed_filter(&self) -> Option<&str> {
         self.filter.as_deref().map(str::trim_ascii).filter(|text| !text.is_empty())
     }
@@ -118,15 +81,6 @@ impl Shape {
     /// Whether one of its values is a claim of a token.
     pub fn has_claims(&self) -> bool {
         self.origins.values().any(|origin| origin.is_claim())
-    }
-}
-
-/// Which parameters have values.
-struct Numbers<'a>(&'a BTreeMap<u32, String>);
-
-impl Serialize for Numbers<'_> {
-    fn serialize<S: serde::Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        output.collect_seq(self.0.keys())
     }
 }
 

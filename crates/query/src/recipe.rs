@@ -39,7 +39,7 @@ impl<T: Send + Sync + 'static> Kept for T {}
 /// It adds to the values, or returns `None` to give up.
 type Step = Box<dyn Fn(&mut Values<'_>) -> Option<()> + Send + Sync>;
 
-/// Gives the constants of one plan, for every shape with the same [text](Shape::text) whose values lead to that plan.
+/// Gives the constants of one plan, for every shape with the same [text](Shape::take_values) whose values lead to that plan.
 pub struct Recipe {
     steps: Box<[Step]>,
     /// How many texts and lists the steps make.

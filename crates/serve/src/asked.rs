@@ -15,7 +15,7 @@ use crate::subscription::Subscription;
 pub struct Asked<'a> {
     pub serve: &'a Serve,
     pub shape: &'a Shape,
-    kept: Option<&'a KeptShape>,
+    kept: KeptShape,
     /// It is boxed, because an idle long poll keeps this in memory.
     found: Mutex<Option<Box<Found>>>,
 }
@@ -25,12 +25,12 @@ type Found = (Subscription, Weak<Catalog>);
 
 impl<'a> Asked<'a> {
     pub fn new(serve: &'a Serve, shape: &'a Shape) -> Asked<'a> {
-        Asked { serve, shape, kept: None, found: Mutex::new(None) }
+        Asked::kept_as(serve, shape, KeptShape::new(shape.clone()))
     }
 
-    /// For a caller that keeps the shape, so that a narrowed query needs no copy of its own.
-    pub fn kept_as(self, kept: &'a KeptShape) -> Asked<'a> {
-        Asked { kept: Some(kept), ..self }
+    /// For a caller that keeps the shape.
+    pub fn kept_as(serve: &'a Serve, shape: &'a Shape, kept: KeptShape) -> Asked<'a> {
+        Asked { serve, shape, kept, found: Mutex::new(None) }
     }
 
     /// [`Serve::subscribe`]. Nothing may be read from it on the client's behalf at a position that the client chose.
@@ -48,7 +48,7 @@ impl<'a> Asked<'a> {
         });
         match found {
             Some(found) => self.serve.front().refuse_withdrawn(self.shape).map(|()| found.0),
-            None => self.serve.subscribe_kept(self.shape, self.kept).await,
+            None => self.serve.subscribe_kept(self.shape, &self.kept).await,
         }
     }
 }

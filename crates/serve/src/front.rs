@@ -18,7 +18,6 @@ use crate::commits::Commits;
 use crate::common::Common;
 use crate::forms::Forms;
 use crate::hearing::{self, Hearing};
-use crate::kept_shape::Dictionaries;
 use crate::lane::Frontier;
 use crate::lens_commons::Commons;
 use crate::named_shapes::NamedShapes;
@@ -59,7 +58,6 @@ pub(crate) struct Front {
     pub hearing: Hearing,
     pub recent: RecentFrontiers,
     pub witnesses: Witnesses,
-    pub dictionaries: Dictionaries,
     pub named_shapes: NamedShapes,
     pub forms: Forms,
     /// The groups on which narrowed queries' related rows depend.
@@ -101,7 +99,6 @@ impl Front {
             due: Frontier::default(),
             has_arrival: AtomicBool::new(false),
             lacked_room: Mutex::default(),
-            dictionaries: Dictionaries::default(),
             named_shapes: NamedShapes::default(),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
         }

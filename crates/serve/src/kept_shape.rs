@@ -1,79 +1,194 @@
-//! The shapes of clients that stay connected, which are kept so that they can be planned again.
-//!
-//! A subscription may take only 2 KiB, and its SQL would be a tenth of that. The shapes of one plan differ in little but
-//! their constants, so each is compressed against the first that was seen.
+//! A shape as nodes keep it and send it to each other: a few bytes of [values](Shape::take_values), and a text that the
+//! whole process shares.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
-use lz4_flex::block::{compress_prepend_size_with_dict, decompress_size_prepended_with_dict};
-use parking_lot::Mutex;
-use sv_query::{Digest, Shape};
-
-/// With more plans than this, all dictionaries are forgotten. Each lasts for as long as a shape needs it.
-const MOST_DICTIONARIES: usize = 1024;
-const DICTIONARY_BYTES: usize = 4096;
+use parking_lot::RwLock;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use sv_engine::Map;
+use sv_query::{Digest, Shape, Values};
 
 #[derive(Clone)]
-pub struct KeptShape {
-    dictionary: Arc<[u8]>,
-    compressed: Arc<[u8]>,
+pub struct KeptShape(Arc<Kept>);
+
+struct Kept {
+    text: Arc<Text>,
+    values: Values,
+}
+
+struct Text {
+    shape: Shape,
+    encoded: Box<[u8]>,
+    /// That of `encoded`.
+    digest: Digest,
+    scope: OnceLock<Option<Arc<Text>>>,
+}
+
+#[derive(Default)]
+struct Texts {
+    in_use: Map<Digest, Weak<Text>>,
+    /// How many there were after the last sweep.
+    swept: usize,
+}
+
+static TEXTS: LazyLock<RwLock<Texts>> = LazyLock::new(RwLock::default);
+
+fn digest(bytes: &[u8]) -> Digest {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("32 bytes")
+}
+
+impl Text {
+    fn of(shape: Shape) -> Arc<Text> {
+        let encoded = postcard::to_extend(&shape, Vec::with_capacity(1024)).expect("plain data encodes");
+        let digest = digest(&encoded);
+        let new = || Text { shape, encoded: encoded.as_slice().into(), digest, scope: OnceLock::new() };
+        Text::find(&digest).unwrap_or_else(|| Arc::new(new()).listed_under(digest))
+    }
+
+    fn find(key: &Digest) -> Option<Arc<Text>> {
+        TEXTS.read().in_use.get(key)?.upgrade()
+    }
+
+    fn listed_under(self: Arc<Text>, key: Digest) -> Arc<Text> {
+        let Texts { in_use, swept } = &mut *TEXTS.write();
+        if in_use.len() > 2 * *swept {
+            in_use.retain(|_, text| text.strong_count() > 0);
+            *swept = in_use.len();
+            in_use.shrink_to(2 * *swept);
+        }
+        in_use.insert(key, Arc::downgrade(&self));
+        self
+    }
 }
 
 impl KeptShape {
-    pub(crate) fn bytes(&self) -> usize {
-        self.compressed.len()
+    pub fn new(mut shape: Shape) -> KeptShape {
+        let values = shape.take_values();
+        KeptShape(Arc::new(Kept { text: Text::of(shape), values }))
     }
 
     pub fn shape(&self) -> Shape {
-        let encoded = decompress_size_prepended_with_dict(&self.compressed, &self.dictionary);
-        postcard::from_bytes(&encoded.expect("this node compressed it")).expect("this node encoded it")
+        self.text().with_values(&self.0.values)
+    }
+
+    /// The shape without its values.
+    pub fn text(&self) -> &Shape {
+        &self.0.text.shape
+    }
+
+    pub(crate) fn text_digest(&self) -> Digest {
+        self.0.text.digest
+    }
+
+    /// Subscriptions are found by their exact words, so that a returning client costs no parsing.
+    pub fn name(&self) -> Digest {
+        let mut words = SmallVec::<[u8; 64]>::from_slice(&self.0.text.digest);
+        words.extend_from_slice(&self.0.values);
+        digest(&words)
+    }
+
+    /// [`Shape::scope`].
+    pub fn scope(&self) -> Option<KeptShape> {
+        let Kept { text, values } = &*self.0;
+        let values = Values::from_slice(text.shape.values_of_scope(values));
+        let text = text.scope.get_or_init(|| text.shape.scope().map(Text::of)).clone()?;
+        Some(KeptShape(Arc::new(Kept { text, values })))
+    }
+
+    /// What it takes beyond what it shares with other shapes.
+    pub(crate) fn bytes(&self) -> usize {
+        let Kept { text, values } = &*self.0;
+        let own_text =
+            if Arc::strong_count(text) == 1 { size_of::<Text>() + 2 * text.encoded.len() } else { 0 };
+        size_of::<Kept>() + own_text + if values.spilled() { values.capacity() } else { 0 }
     }
 }
 
-/// By the digest of the plan.
-#[derive(Default)]
-pub struct Dictionaries(Mutex<BTreeMap<Digest, Arc<[u8]>>>);
-
-impl Dictionaries {
-    /// For a shape that has yet to be given a plan.
-    pub fn keep_by_text(&self, shape: &Shape) -> KeptShape {
-        let text = blake3::hash(shape.filter.as_ref().unwrap_or(&shape.table).as_bytes());
-        self.keep(*text.as_bytes().first_chunk().expect("32 bytes"), shape)
+impl PartialEq for KeptShape {
+    fn eq(&self, other: &KeptShape) -> bool {
+        (self.text_digest(), &self.0.values) == (other.text_digest(), &other.0.values)
     }
+}
 
-    pub(crate) fn keep(&self, plan: Digest, shape: &Shape) -> KeptShape {
-        let encoded = postcard::to_extend(shape, Vec::with_capacity(1024)).expect("plain data encodes");
-        let dictionary = {
-            let mut all = self.0.lock();
-            if all.len() > MOST_DICTIONARIES {
-                all.clear();
+/// It is written as one piece, where a slice would be written a byte at a time.
+struct Piece<'a>(&'a [u8]);
+
+impl Serialize for Piece<'_> {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_bytes(self.0)
+    }
+}
+
+impl Serialize for KeptShape {
+    fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
+        let Kept { text, values } = &*self.0;
+        (Piece(&text.digest), Piece(&text.encoded), Piece(values)).serialize(output)
+    }
+}
+
+/// Only an edge sends one, so its name becomes [relayed](sv_model::ShapeName::is_relayed). A text that has come before is
+/// not read again.
+impl<'de> Deserialize<'de> for KeptShape {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<KeptShape, D::Error> {
+        let (digest, encoded, values) = <(&[u8], &[u8], &[u8])>::deserialize(input)?;
+        // The edge's own text may be in this process too.
+        let key = Digest::try_from(digest).map_err(D::Error::custom)?.map(|byte| !byte);
+        let text = match Text::find(&key) {
+            Some(text) => text,
+            None => {
+                let mut shape: Shape = postcard::from_bytes(encoded).map_err(D::Error::custom)?;
+                shape.name.iter_mut().for_each(|name| Arc::make_mut(name).is_relayed = true);
+                Text::of(shape).listed_under(key)
             }
-            all.entry(plan).or_insert_with(|| encoded[..encoded.len().min(DICTIONARY_BYTES)].into()).clone()
         };
-        let compressed = compress_prepend_size_with_dict(&encoded, &dictionary).into();
-        KeptShape { dictionary, compressed }
+        Ok(KeptShape(Arc::new(Kept { text, values: Values::from_slice(values) })))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use sv_query::{Narrowing, Window};
+
     use super::*;
 
+    fn narrowed(user: &str, project: &str, limit: &str) -> Shape {
+        let (filter, params) = (Some("project = $1".into()), [(1, project.into())].into());
+        Shape {
+            table: "tasks".into(),
+            filter: Some("owner = $1".into()),
+            params: [(1, user.into())].into(),
+            narrowing: Some(Box::new(Narrowing { filter, params, ..Narrowing::default() })),
+            window: Window::new(Some("due".into()), Some(limit)).unwrap(),
+            ..Shape::default()
+        }
+    }
+
+    fn written_out(user: u32) -> Shape {
+        Shape { table: "tasks".into(), filter: Some(format!("owner = {user}")), ..Shape::default() }
+    }
+
     #[test]
-    fn a_shape_of_any_size_comes_back_whole_and_a_similar_one_takes_little() {
-        let dictionaries = Dictionaries::default();
-        for (plan, terms) in [(1, 0), (2, 10), (3, 10_000)] {
-            for user in [7, 123_456] {
-                let filter = format!(
-                    "{}owner = {user}",
-                    String::from_iter((0..terms).map(|n| format!("a <> {n} AND ")))
-                );
-                let shape = Shape { table: "tasks".into(), filter: Some(filter), ..Shape::default() };
-                let kept = dictionaries.keep([plan; 16], &shape);
-                assert_eq!(kept.shape(), shape);
-                assert!(terms > 10 || kept.compressed.len() < 48, "{} bytes", kept.compressed.len());
+    fn shapes_share_a_text_and_come_back_whole_each_with_a_name_of_its_own() {
+        let long = "7".repeat(10_000);
+        let values = [["1", "23", "4"], ["12", "3", "4"], ["1", "2", "34"], ["", &long, "4"]];
+        for shapes in [values.map(|[a, b, c]| narrowed(a, b, c)), [1, 2, 3, 4].map(written_out)] {
+            let kept = shapes.clone().map(KeptShape::new);
+            for (place, (shape, it)) in shapes.iter().zip(&kept).enumerate() {
+                assert!(it.shape() == *shape && Arc::ptr_eq(&it.0.text, &kept[0].0.text));
+                assert!(kept[..place].iter().all(|other| other.name() != it.name() && other != it));
+                assert!(it.scope() == shape.scope().map(KeptShape::new));
             }
         }
+    }
+
+    #[test]
+    fn a_shape_crosses_a_link_whether_or_not_the_other_end_has_its_text() {
+        let shape = Shape { columns: Some("only_here".into()), ..narrowed("1", "2", "3") };
+        let message = sv_model::format::encode(&KeptShape::new(shape.clone()));
+        let [first, second] = [(); 2].map(|()| sv_model::format::decode::<KeptShape>(&message).unwrap());
+        assert!(first.shape() == shape && second.shape() == shape);
+        assert!(Arc::ptr_eq(&first.0.text, &second.0.text));
     }
 }

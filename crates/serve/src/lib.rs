@@ -80,7 +80,7 @@ pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;
 pub use feed::Feed;
 pub use front::PROMISED_DELAY;
-pub use kept_shape::{Dictionaries, KeptShape};
+pub use kept_shape::KeptShape;
 pub use lag::{Lag, Overload, Stall, TOO_BUSY};
 pub use named_shapes::{ShapesJudge, WITHDRAWN};
 pub use narrowing::explain_narrowing;

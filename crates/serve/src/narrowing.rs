@@ -18,7 +18,7 @@ use crate::kept_shape::KeptShape;
 use crate::narrowed::{Host, Narrowed, Stop, count, label};
 use crate::planner::Planned;
 use crate::refusal::Refusal;
-use crate::registry::{Paths, name_of};
+use crate::registry::Paths;
 use crate::serve::Serve;
 use crate::subscription::Subscription;
 
@@ -73,10 +73,10 @@ impl Serve {
     pub(crate) async fn narrow(
         &self,
         host: &Arc<Host>,
-        (shape, name): (&Shape, Digest),
-        kept: Option<&KeptShape>,
+        shape: &Shape,
+        kept: &KeptShape,
     ) -> Result<Option<Subscription>, Refusal> {
-        let front = self.front();
+        let (front, name) = (self.front(), kept.name());
         if front.registry.read().find_on(name, &Paths::Best).is_some() {
             return Ok(None);
         }
@@ -85,7 +85,7 @@ impl Serve {
         if let Some(client) = self.unpark(name) {
             return Ok(Some(Subscription::new(client)));
         }
-        let (Some(scope), mut way) = (shape.scope(), "overtaken") else { return Ok(None) };
+        let (Some(scope), mut way) = (kept.scope(), "overtaken") else { return Ok(None) };
         for _ in 0..ATTEMPTS {
             match self.derive(host, (shape, name, kept), &scope).await {
                 Ok(None) => continue,
@@ -119,11 +119,11 @@ impl Serve {
     async fn derive(
         &self,
         host: &Arc<Host>,
-        (shape, name, kept): (&Shape, Digest, Option<&KeptShape>),
-        scope: &Shape,
+        (shape, name, kept): (&Shape, Digest, &KeptShape),
+        scope: &KeptShape,
     ) -> Result<Option<Client>, Stop> {
-        let (front, scope_name) = (self.front(), name_of(scope));
-        let planned = front.hearing.unless_let_go(host.planner.plan(shape, &[])).await;
+        let (front, scope_name) = (self.front(), scope.name());
+        let planned = front.hearing.unless_let_go(host.planner.plan((shape, kept), &[])).await;
         let Planned { plan, params, query, catalog, revised_at } = planned.map_err(Stop::Refused)?;
         check(shape, &plan).map_err(Stop::GivesUp)?;
         if !Lens::lists_groups(&plan) && host.audiences.is_large(scope_name) {
@@ -143,11 +143,8 @@ impl Serve {
         if !Arc::ptr_eq(&front.catalog(), &catalog) || scope.shared.is_open().is_err() {
             return Ok(None);
         }
-        let (kept, bytes) = (
-            kept.cloned().unwrap_or_else(|| front.dictionaries.keep(form.plan.digest, shape)),
-            params.bytes(),
-        );
-        let charge = front.config.account.reserve(Class::Work, size_of::<Narrowed>() + bytes + kept.bytes());
+        let charge =
+            front.config.account.reserve(Class::Work, size_of::<Narrowed>() + params.bytes() + kept.bytes());
         let narrowed = Narrowed {
             _charge: charge.map_err(|_| Refusal::unavailable("this node has no memory for another query"))?,
             _seat: seat,
@@ -156,7 +153,7 @@ impl Serve {
             paths: form.plan.paths_hash(&params),
             lens: Lens::bind(form.plan.clone(), params, scope.shared.plan.clone())?,
             form,
-            shape: kept,
+            shape: kept.clone(),
             name,
             scope_name,
             chosen_at: revised_at.0.into(),

@@ -6,8 +6,8 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use sv_query::Plan;
 
-/// With more plans than this, all are forgotten.
-const MOST_PLANS: usize = 1024;
+/// Each worker has its own copy of a plan. With more than this, all are forgotten.
+const MOST_PLANS: usize = 16_384;
 
 /// By the plan's address, which no other can have while it is referred to here.
 pub struct PerPlan<T>(Mutex<BTreeMap<usize, (Weak<Plan>, T)>>, fn(&Plan) -> T);

@@ -17,6 +17,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
 use crate::front::PATIENCE;
+use crate::kept_shape::KeptShape;
 use crate::node::Node;
 use crate::refusal::Refusal;
 use crate::shared::Shared;
@@ -89,14 +90,11 @@ impl Planner {
     }
 
     /// Subscribes on the best access paths whose hash is not among the `unreadable`.
-    pub async fn subscribe(
-        &self,
-        name: Digest,
-        shape: &Shape,
-        unreadable: &[u64],
-    ) -> Result<Arc<Shared>, Refusal> {
+    pub async fn subscribe(&self, kept: &KeptShape, unreadable: &[u64]) -> Result<Arc<Shared>, Refusal> {
+        let (shape, name) = (&kept.shape(), kept.name());
         for _ in 0..ATTEMPTS {
-            let Planned { plan, params, query, catalog, revised_at } = self.plan(shape, unreadable).await?;
+            let Planned { plan, params, query, catalog, revised_at } =
+                self.plan((shape, kept), unreadable).await?;
             if let Some(shared) = self.enter((name, query, shape.is_scope), (plan, params), catalog).await? {
                 shared.chosen_at.store(revised_at.0, Relaxed);
                 return Ok(shared);
@@ -106,14 +104,21 @@ impl Planner {
     }
 
     /// The same plan, with no subscription. Queries that differ only in their values share it.
-    pub async fn plan(&self, shape: &Shape, unreadable: &[u64]) -> Result<Planned, Refusal> {
+    pub async fn plan(
+        &self,
+        (shape, kept): (&Shape, &KeptShape),
+        unreadable: &[u64],
+    ) -> Result<Planned, Refusal> {
         self.check_limit(shape)?;
         let (epoch, catalog) = self.epoch_and_catalog();
-        let bound =
-            if unreadable.is_empty() { self.templates.lock().bind(shape, epoch, catalog) } else { None };
+        let bound = if unreadable.is_empty() {
+            self.templates.lock().bind((shape, kept), epoch, catalog)
+        } else {
+            None
+        };
         let Some(planned) = bound else {
             metrics::counter!("sharedview_plans_total", "from" => "planner").increment(1);
-            return Box::pin(self.plan_afresh(shape, unreadable)).await;
+            return Box::pin(self.plan_afresh((shape, kept), unreadable)).await;
         };
         metrics::counter!("sharedview_plans_total", "from" => "template").increment(1);
         if cfg!(debug_assertions) {
@@ -122,7 +127,11 @@ impl Planner {
         Ok(planned)
     }
 
-    async fn plan_afresh(&self, shape: &Shape, unreadable: &[u64]) -> Result<Planned, Refusal> {
+    async fn plan_afresh(
+        &self,
+        (shape, kept): (&Shape, &KeptShape),
+        unreadable: &[u64],
+    ) -> Result<Planned, Refusal> {
         let parsed = self.parse(shape).await?;
         for _ in 0..ATTEMPTS {
             let (epoch, catalog) = self.epoch_and_catalog();
@@ -144,7 +153,7 @@ impl Planner {
                 && unreadable.is_empty()
                 && Arc::ptr_eq(&self.node.catalog(), &planned.catalog)
             {
-                self.templates.lock().add(shape, &planned, recipes, (epoch, leased_until));
+                self.templates.lock().add((shape, kept), &planned, recipes, (epoch, leased_until));
             }
             return Ok(planned);
         }
@@ -170,12 +179,8 @@ impl Planner {
     }
 
     /// Subscribes on the access paths with this hash, if earlier statistics chose them and they are still usable.
-    pub async fn subscribe_on(
-        &self,
-        paths: u64,
-        name: Digest,
-        shape: &Shape,
-    ) -> Result<Option<Arc<Shared>>, Refusal> {
+    pub async fn subscribe_on(&self, paths: u64, kept: &KeptShape) -> Result<Option<Arc<Shared>>, Refusal> {
+        let (shape, name) = (&kept.shape(), kept.name());
         self.check_limit(shape)?;
         let parsed = self.parse(shape).await?;
         for _ in 0..ATTEMPTS {

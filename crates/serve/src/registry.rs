@@ -1,13 +1,12 @@
 //! The catalog and the subscriptions, as clients find them without the engine's lock.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use sv_engine::Map;
 use sv_model::{Catalog, Epoch, Position, SourceHistory};
-use sv_query::{Digest, Shape};
+use sv_query::Digest;
 
 use crate::shared::Shared;
 
@@ -64,20 +63,4 @@ impl Registry {
         others.retain(|other| !Arc::ptr_eq(other, shared));
         self.by_name.extend((!others.is_empty()).then_some((name, others)));
     }
-}
-
-/// Subscriptions are found by their exact words, so that a returning client costs no parsing.
-pub(crate) fn name_of(shape: &Shape) -> Digest {
-    struct Words(Vec<u8>);
-    impl Hasher for Words {
-        fn write(&mut self, bytes: &[u8]) {
-            self.0.extend_from_slice(bytes);
-        }
-        fn finish(&self) -> u64 {
-            0
-        }
-    }
-    let mut words = Words(Vec::with_capacity(512));
-    shape.hash(&mut words);
-    *blake3::hash(&words.0).as_bytes().first_chunk().expect("32 bytes")
 }

@@ -19,7 +19,7 @@ use crate::named_shapes::{ShapesJudge, WITHDRAWN};
 use crate::narrowed::{Host, Parked};
 use crate::node::Node;
 use crate::refusal::Refusal;
-use crate::registry::{Paths, name_of};
+use crate::registry::Paths;
 use crate::shared::Shared;
 use crate::subscription::Subscription;
 use crate::workers::{Arrivals, Seat, Worker, Workers};
@@ -192,11 +192,6 @@ impl Serve {
 
     pub fn account(&self) -> &sv_limits::Account {
         &self.front.config.account
-    }
-
-    /// A shape in a tenth of its memory, for a client that stays connected and has yet to be given a plan.
-    pub fn keep(&self, shape: &Shape) -> KeptShape {
-        self.front.dictionaries.keep_by_text(shape)
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
@@ -372,13 +367,13 @@ impl Serve {
 
     /// Finds or makes the subscription on the best access paths, joining tables and beginning arrangements as needed.
     pub async fn subscribe(&self, shape: &Shape) -> Result<Subscription, Refusal> {
-        self.subscribe_kept(shape, None).await
+        self.subscribe_kept(shape, &KeptShape::new(shape.clone())).await
     }
 
     pub(crate) async fn subscribe_kept(
         &self,
         shape: &Shape,
-        kept: Option<&KeptShape>,
+        kept: &KeptShape,
     ) -> Result<Subscription, Refusal> {
         // The judge can be ahead of this worker. A definition must not be planned against the catalog from before it.
         let (front, judged_at) = (&self.front, self.front.judged_at.get());
@@ -388,50 +383,45 @@ impl Serve {
             self.health()?;
             Box::pin(front.hearing.unless_let_go(front.pass(epoch, judged_at))).await?;
         }
-        let name = name_of(shape);
         if shape.narrowing.is_some()
             && self.front.config.derives_narrowed_queries
-            && let Some(derived) = Box::pin(self.narrow(&self.own().host, (shape, name), kept)).await?
+            && let Some(derived) = Box::pin(self.narrow(&self.own().host, shape, kept)).await?
         {
             return Ok(derived);
         }
-        self.find((shape, name), Paths::Best).await?.ok_or_else(Refusal::overtaken)
+        self.find((kept, kept.name()), Paths::Best).await?.ok_or_else(Refusal::overtaken)
     }
 
     pub(crate) async fn find(
         &self,
-        (shape, name): (&Shape, Digest),
+        (shape, name): (&KeptShape, Digest),
         paths: Paths,
     ) -> Result<Option<Subscription>, Refusal> {
         if let Paths::Best = paths {
             self.health()?;
         }
         self.front.has_arrival.store(true, Relaxed);
-        self.front.refuse_withdrawn(shape)?;
+        self.front.refuse_withdrawn(shape.text())?;
         let known = self.front.registry.read().find_on(name, &paths);
         let shared = match known {
-            None => Box::pin(self.front.hearing.unless_let_go(self.make((shape, name), paths))).await?,
+            None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
             known => known,
         };
-        shared.iter().try_for_each(|shared| self.front.note_name(shared, shape))?;
+        shared.iter().try_for_each(|shared| self.front.note_name(shared, shape.text()))?;
         Ok(shared.map(|shared| Subscription::new(Client::new(self.front.clone(), shared))))
     }
 
-    async fn make(
-        &self,
-        (shape, name): (&Shape, Digest),
-        paths: Paths,
-    ) -> Result<Option<Arc<Shared>>, Refusal> {
-        let Host { node, planner, .. } = &*self.own().host;
+    async fn make(&self, shape: &KeptShape, paths: Paths) -> Result<Option<Arc<Shared>>, Refusal> {
+        let (Host { node, planner, .. }, name) = (&*self.own().host, shape.name());
         match paths {
             Paths::Best => {
                 if node.has_ended_scans.load(Relaxed) {
                     node.with_state(move |state| state.check_room_for(name)).await?;
                 }
-                planner.subscribe(name, shape, &[]).await.map(Some)
+                planner.subscribe(shape, &[]).await.map(Some)
             }
-            Paths::Except(paths) => planner.subscribe(name, shape, &paths).await.map(Some),
-            Paths::Exactly(paths) => planner.subscribe_on(paths, name, shape).await,
+            Paths::Except(paths) => planner.subscribe(shape, &paths).await.map(Some),
+            Paths::Exactly(paths) => planner.subscribe_on(paths, shape).await,
         }
     }
 
@@ -441,9 +431,8 @@ impl Serve {
         paths: &[u64],
         shape: &Shape,
     ) -> Result<Subscription, Refusal> {
-        self.find((shape, name_of(shape)), Paths::Except(paths.to_vec()))
-            .await?
-            .ok_or_else(Refusal::overtaken)
+        let shape = KeptShape::new(shape.clone());
+        self.find((&shape, shape.name()), Paths::Except(paths.to_vec())).await?.ok_or_else(Refusal::overtaken)
     }
 
     /// Finds or makes the shape's subscription on access paths that earlier statistics chose. It is `None` if those
@@ -453,6 +442,7 @@ impl Serve {
         paths: u64,
         shape: &Shape,
     ) -> Result<Option<Subscription>, Refusal> {
-        self.find((shape, name_of(shape)), Paths::Exactly(paths)).await
+        let shape = KeptShape::new(shape.clone());
+        self.find((&shape, shape.name()), Paths::Exactly(paths)).await
     }
 }

@@ -11,6 +11,7 @@ use sv_query::{Plan, Shape};
 use crate::client::Client;
 use crate::commits::Commits;
 use crate::feed::Feed;
+use crate::kept_shape::KeptShape;
 use crate::narrowed::Stop;
 use crate::refusal::Refusal;
 use crate::requests::{Request, SyncPage};
@@ -199,7 +200,7 @@ impl Subscription {
     /// again. Other clients bring the shape with each request.
     pub fn keep_shape(&self, shape: &Shape) {
         if self.0.narrowed.is_none() {
-            self.0.shared.shape.get_or_init(|| self.0.front.dictionaries.keep(self.plan().digest, shape));
+            self.0.shared.shape.get_or_init(|| KeptShape::new(shape.clone()));
         }
     }
 

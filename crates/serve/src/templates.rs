@@ -5,14 +5,16 @@
 //! arrangements have begun, its columns are leased, and the node has passed its statistics. All of that holds for as long
 //! as the catalog and the leases last. After that the text is planned once more.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use sv_engine::Map;
 use sv_limits::{Account, Charge, Class};
 use sv_model::{Catalog, Epoch, Position, planted};
-use sv_query::{Params, Plan, Recipe, Shape};
+use sv_query::{Digest, Params, Plan, Recipe, Shape};
 use tokio::time::Instant;
+
+use crate::kept_shape::KeptShape;
 
 /// The templates may take the account's limit divided by this.
 const SHARES: usize = 128;
@@ -82,7 +84,7 @@ fn user_of(shape: &Shape) -> impl Iterator<Item = &String> {
 }
 
 pub(crate) struct Templates {
-    by_text: BTreeMap<Vec<u8>, Vec<Template>>,
+    by_text: Map<Digest, Vec<Template>>,
     account: Account,
     bytes: usize,
     queries: u64,
@@ -91,17 +93,22 @@ pub(crate) struct Templates {
 
 impl Templates {
     pub fn new(account: Account) -> Templates {
-        Templates { by_text: BTreeMap::new(), account, bytes: 0, queries: 0, next_eviction: Instant::now() }
+        Templates { by_text: Map::default(), account, bytes: 0, queries: 0, next_eviction: Instant::now() }
     }
 
     /// The epoch and the catalog are the node's present ones.
-    pub fn bind(&mut self, shape: &Shape, epoch: Epoch, catalog: Arc<Catalog>) -> Option<Planned> {
+    pub fn bind(
+        &mut self,
+        (shape, kept): (&Shape, &KeptShape),
+        epoch: Epoch,
+        catalog: Arc<Catalog>,
+    ) -> Option<Planned> {
         let present @ Present { now, .. } = Present { epoch, catalog: &catalog, now: Instant::now() };
         if now >= self.next_eviction {
             self.next_eviction = now + EVICTION_INTERVAL;
             self.evict(self.account.to_evict(self.bytes), present);
         }
-        let (template, params) = (self.by_text.get_mut(&shape.text())?.iter_mut())
+        let (template, params) = (self.by_text.get_mut(&kept.text_digest())?.iter_mut())
             .filter(|it| it.holds(present))
             .find_map(|it| bind(&it.recipes, shape).map(|params| (it, params)))?;
         self.queries += 1;
@@ -114,7 +121,7 @@ impl Templates {
     /// Keeps the plan if there is room. Its catalog must be the node's present one.
     pub fn add(
         &mut self,
-        shape: &Shape,
+        (shape, kept): (&Shape, &KeptShape),
         planned: &Planned,
         recipes: Vec<Recipe>,
         (epoch, leased_until): (Epoch, Instant),
@@ -123,11 +130,10 @@ impl Templates {
         if shape.params.is_empty() && shape.narrowing.is_none() && shape.relations.is_empty() {
             return;
         }
-        let (Planned { plan, catalog, revised_at, .. }, text) = (planned, shape.text());
+        let (Planned { plan, catalog, revised_at, .. }, text) = (planned, kept.text_digest());
         let present = Present { epoch, catalog, now: Instant::now() };
         let only_user = Vec::from_iter(user_of(shape).cloned());
         let bytes = size_of::<Template>()
-            + text.capacity()
             + plan.bytes()
             + recipes.iter().map(Recipe::bytes).sum::<usize>()
             + only_user.iter().map(String::len).sum::<usize>();
@@ -209,10 +215,11 @@ mod tests {
                 &[&user.to_string(), value],
             );
             let shape = Shape { origins: [(1, Origin::Claim), (2, Origin::Client)].into(), ..shape };
+            let kept = KeptShape::new(shape.clone());
             let (query, catalog) = (Query::parse(&shape).unwrap(), self.1.clone());
             let (plan, params, recipe) =
                 query.plan_with_recipe(None, KeyChoice::Any, &catalog, &Collations::default()).unwrap();
-            if let Some(bound) = self.0.bind(&shape, Epoch::default(), catalog.clone()) {
+            if let Some(bound) = self.0.bind((&shape, &kept), Epoch::default(), catalog.clone()) {
                 assert!(
                     bound.plan.is_same_as(&plan) && (bound.params, bound.query) == (params, query.hash())
                 );
@@ -220,7 +227,7 @@ mod tests {
             }
             let planned = Planned { plan: plan.into(), params, query: 0, catalog, revised_at: Position(0) };
             self.0.add(
-                &shape,
+                (&shape, &kept),
                 &planned,
                 recipe.into_iter().collect(),
                 (Epoch::default(), Instant::now() + LEASE),

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::{StatusCode, Uri};
-use sv_serve::Dictionaries;
 
 use super::parameters::{NO_SUBSETS, Parameters};
 use super::rules::{Access, Opened, Permit};
@@ -22,7 +21,6 @@ pub struct Gate {
     pub config: Config,
     pub access: Access,
     pub client_names: ClientNames,
-    pub dictionaries: Dictionaries,
 }
 
 /// A shape that a caller may have. It has no permit if the caller has the secret.
@@ -30,12 +28,7 @@ pub type Authorized = (Warrant, Option<Permit>);
 
 impl Gate {
     pub fn new(config: Config, access: Access) -> Arc<Gate> {
-        Arc::new(Gate {
-            config,
-            access,
-            client_names: ClientNames::default(),
-            dictionaries: Dictionaries::default(),
-        })
+        Arc::new(Gate { config, access, client_names: ClientNames::default() })
     }
 
     pub fn check_path(&self, path: &str) -> Result<(), Problem> {

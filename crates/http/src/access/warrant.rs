@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use sv_query::Shape;
+use sv_serve::KeptShape;
 use tokio::time::Instant;
 
 use super::holder::Holder;
@@ -32,10 +33,6 @@ pub struct Bearer {
 }
 
 impl<S> Warrant<S> {
-    pub fn map<T>(self, change: impl FnOnce(S) -> T) -> Warrant<T> {
-        Warrant { shape: change(self.shape), holder: self.holder, bearer: self.bearer }
-    }
-
     /// Finds the user's accounts on the worker's node.
     pub fn grant(&self, quotas: &Quotas) -> Result<Option<Grant>, Problem> {
         let Some((holder, Bearer { expiry, budgets, is_metered })) = self.holder.zip(self.bearer) else {
@@ -49,6 +46,10 @@ impl<S> Warrant<S> {
 }
 
 impl Warrant {
+    pub fn keep(self) -> Warrant<KeptShape> {
+        Warrant { shape: KeptShape::new(self.shape), holder: self.holder, bearer: self.bearer }
+    }
+
     /// It picks the node and the worker. A user's requests and channels meet, and so do the queries that share views.
     pub fn placement(&self) -> u64 {
         if let Some((holder, _)) = self.holder.zip(self.bearer) {

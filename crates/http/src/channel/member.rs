@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use sv_model::{Position, SourceHistory, Witness};
-use sv_query::Shape;
 use sv_serve::{
     Admitted, Asked, ChannelShape, FirstSync, Handle, KeptShape, Received, Refusal, Resumption, Serve,
     Subscription,
@@ -60,10 +59,6 @@ impl Member {
         self.grant.iter_mut().flat_map(Arc::get_mut).for_each(|grant| grant.max_offset_age = None);
     }
 
-    fn shape(&self) -> Shape {
-        self.shape.shape()
-    }
-
     fn holder_of(&self, handle: Option<Handle>) -> Option<Holder> {
         let vouched = |it: Holder| {
             if self.grant.is_none() { it.during(Some(self.admission.consent.term(handle))) } else { it }
@@ -88,7 +83,8 @@ impl Member {
     /// Takes the terms of another token. If those make it another shape or another user's, that is returned instead.
     pub fn renew(&mut self, warrant: Warrant<KeptShape>) -> Result<Option<Member>, Problem> {
         let renewed = Member::new(&self.admission, warrant)?;
-        let stream = |it: &Member| (it.shape(), it.holder.map(|holder| holder.during(None).issued(None)));
+        let stream =
+            |it: &Member| (it.shape.clone(), it.holder.map(|holder| holder.during(None).issued(None)));
         if stream(&renewed) != stream(self) {
             return Ok(Some(renewed));
         }
@@ -105,7 +101,7 @@ impl ChannelShape for Member {
     type Error = Problem;
 
     fn note_end(&self, problem: &Problem) {
-        request_log::refused(request_log::Subject::Shape(&self.shape()), problem);
+        request_log::refused(request_log::Subject::Shape(&self.shape.shape()), problem);
     }
 
     /// A member ends when its token does, so it has had no lapse since it was admitted.
@@ -133,7 +129,7 @@ impl ChannelShape for Member {
                 // Reading takes turns and memory that others wait for, and a channel is not polled while its client does not read.
                 let reading = AbortOnDropHandle::new(tokio::spawn(async move {
                     let shape = kept.shape();
-                    let asked = Asked::new(&admission.serve, &shape).kept_as(&kept);
+                    let asked = Asked::kept_as(&admission.serve, &shape, kept);
                     let read =
                         || page.read(&admission, (&asked, &client), (holder.as_ref(), grant.as_deref()));
                     let began = Instant::now();
@@ -146,7 +142,7 @@ impl ChannelShape for Member {
                 return Ok(admitted?.joining_from(earliest));
             }
             let shape = kept.shape();
-            let asked = Asked::new(&admission.serve, &shape).kept_as(&kept);
+            let asked = Asked::kept_as(&admission.serve, &shape, kept);
             let attempt = || {
                 admit_once(
                     &admission,

@@ -6,14 +6,11 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use sv_model::{Position, ShapeName, planted};
-use sv_query::Shape;
 use sv_serve::{Handle, KeptShape, Refusal, ShapeId, WITHDRAWN};
 use tokio::time::Instant;
 
@@ -53,8 +50,8 @@ pub struct Record {
 
 enum Worker {
     Called(Call),
-    /// The mark so far, and the shapes that the first call is to begin with.
-    Due(Mark, Vec<Entry>),
+    /// The mark so far, the hash that will pick the worker, and the shapes that the first call is to begin with.
+    Due(Mark, u64, Vec<Entry>),
 }
 
 struct Recorded {
@@ -71,10 +68,7 @@ struct Recorded {
 /// What it takes to ask another node for a shape.
 struct Resumption {
     warrant: Warrant<KeptShape>,
-    name: Option<Arc<ShapeName>>,
     start: Start,
-    /// The hash of its scope.
-    scope: Key,
     /// The key of what a standby keeps for it. That is set once it has joined, since nobody pays for what a standby reads.
     kept_as: Option<Key>,
     /// The frame with which it is about to end.
@@ -82,14 +76,14 @@ struct Resumption {
 }
 
 impl Resumption {
-    fn warrant(&self) -> Warrant {
-        self.warrant.clone().map(|kept| kept.shape())
+    fn name(&self) -> &Option<Arc<ShapeName>> {
+        &self.warrant.shape.text().name
     }
 }
 
 /// Two scopes that had the same would only cost one of them its standby.
-fn scope_key(Shape { table, filter, params, columns, .. }: &Shape) -> Key {
-    FixedState::default().hash_one((table, filter, params, columns)) as Key
+fn key_of_scope(scope: &KeptShape) -> Key {
+    Key::from_le_bytes(*scope.name().first_chunk().expect("it is longer"))
 }
 
 impl Record {
@@ -100,7 +94,7 @@ impl Record {
     ) -> Record {
         let mark = Mark { gzip: is_gzipped.then(Gzip::default), ..Mark::default() };
         let (shapes, next_key, cursor, cursor_handle, interjected) = Default::default();
-        let worker = Worker::Due(mark, Vec::new());
+        let worker = Worker::Due(mark, 0, Vec::new());
         Record {
             gate,
             upstream,
@@ -160,14 +154,9 @@ impl Record {
 
     fn mirror(&self, (key, resumption): (Key, &Resumption)) {
         let Some(standby) = self.call().and_then(Call::standby) else { return };
-        let shape = resumption.warrant().shape;
-        let scope = shape.scope().filter(|_| key == resumption.scope);
-        standby.send(Order::Keep(key, Box::new(scope.unwrap_or(shape))));
-    }
-
-    fn keep(&self, warrant: &Warrant) -> Warrant<KeptShape> {
-        let Warrant { shape, holder, bearer } = warrant;
-        Warrant { shape: self.gate.dictionaries.keep_by_text(shape), holder: *holder, bearer: *bearer }
+        let shape = &resumption.warrant.shape;
+        let scope = shape.scope().filter(|scope| key == key_of_scope(scope));
+        standby.send(Order::Keep(key, scope.unwrap_or_else(|| shape.clone())));
     }
 
     pub fn add(
@@ -179,13 +168,17 @@ impl Record {
     ) {
         let key = self.next_key;
         self.next_key = key.wrapping_add(1);
+        // The first shape picks the worker.
+        if let Worker::Due(_, placement, entries) = &mut self.worker
+            && entries.is_empty()
+        {
+            *placement = warrant.placement();
+        }
+        let warrant = warrant.keep();
         let resumption = self.upstream.edge().map(|_| {
-            let (name, start) = (warrant.shape.name.clone(), start.clone());
             Box::new(Resumption {
-                warrant: self.keep(&warrant),
-                name,
-                start,
-                scope: scope_key(&warrant.shape),
+                warrant: warrant.clone(),
+                start: start.clone(),
                 kept_as: None,
                 ending: None,
             })
@@ -197,7 +190,7 @@ impl Record {
         let entry = Entry { id, key, warrant, start };
         match &mut self.worker {
             Worker::Called(call) => call.send(Order::Add(Box::new(entry))),
-            Worker::Due(_, entries) => entries.push(entry),
+            Worker::Due(.., entries) => entries.push(entry),
         }
     }
 
@@ -210,7 +203,7 @@ impl Record {
 
     fn forget(&mut self, key: Key) {
         let gone = self.shapes.extract_if(.., |it| it.key == key).find_map(|it| it.resumption);
-        let (name, kept_as) = gone.map(|it| (it.name, it.kept_as)).unwrap_or_default();
+        let (name, kept_as) = gone.map(|it| (it.name().clone(), it.kept_as)).unwrap_or_default();
         self.remember(name);
         if let Some((standby, kept_as)) = self.call().and_then(Call::standby).zip(kept_as)
             && self.kept().all(|(other, _)| other != kept_as)
@@ -220,7 +213,7 @@ impl Record {
     }
 
     fn remember(&mut self, name: Option<Arc<ShapeName>>) {
-        let mut present = self.shapes.iter().filter_map(|it| it.resumption.as_ref()?.name.as_ref());
+        let mut present = self.shapes.iter().filter_map(|it| it.resumption.as_ref()?.name().as_ref());
         let name = name.filter(|name| !self.former_names.contains(name) && present.all(|it| it != name));
         self.former_names.extend(name);
     }
@@ -234,12 +227,12 @@ impl Record {
     }
 
     pub fn renew(&mut self, id: ShapeId, (warrant, permit): (Warrant, Option<Permit>)) {
-        let kept = self.upstream.edge().map(|_| self.keep(&warrant));
+        let warrant = warrant.keep();
         let Some(shape) = self.shapes.iter_mut().find(|it| it.id == id) else { return };
         shape.permit = permit;
-        if let Some((resumption, kept)) = shape.resumption.as_mut().zip(kept) {
-            resumption.warrant = kept;
-            let former = std::mem::replace(&mut resumption.name, warrant.shape.name.clone());
+        if let Some(resumption) = &mut shape.resumption {
+            let former = resumption.name().clone();
+            resumption.warrant = warrant.clone();
             self.remember(former);
         }
         self.send(Order::Renew(id, Box::new(warrant)));
@@ -258,7 +251,7 @@ impl Record {
         let Worker::Called(call) = &self.worker else { return false };
         let mut has_any = self.former_names.iter().any(|name| call.has_withdrawn(&Some(name.clone())));
         for Recorded { id, resumption, .. } in &mut self.shapes {
-            if let Some(it) = resumption.as_mut().filter(|it| call.has_withdrawn(&it.name)) {
+            if let Some(it) = resumption.as_mut().filter(|it| call.has_withdrawn(it.name())) {
                 it.ending.get_or_insert_with(|| NodeFrame::ended_text(*id, WITHDRAWN.into()).into());
                 has_any = true;
             }
@@ -290,12 +283,13 @@ impl Record {
             }
             self.cursor_handle = handle;
             let shape = self.shapes.iter_mut().find(|it| it.key == key);
-            if let Some(Resumption { start, scope, kept_as, .. }) =
+            if let Some(Resumption { warrant, start, kept_as, .. }) =
                 shape.and_then(|it| it.resumption.as_deref_mut())
             {
                 (start.handle, start.is_member, start.refetches_window) = (handle, true, false);
                 if kept_as.is_none() {
-                    let key = *kept_as.insert(if is_derived { *scope } else { key });
+                    let scope = is_derived.then(|| warrant.shape.scope()).flatten();
+                    let key = *kept_as.insert(scope.as_ref().map_or(key, key_of_scope));
                     let mut alike = self.kept().filter(|(other, _)| *other == key);
                     if let (Some(only), None) = (alike.next(), alike.next()) {
                         self.mirror(only);
@@ -308,7 +302,7 @@ impl Record {
     pub fn mark(&self) -> Mark {
         match &self.worker {
             Worker::Called(call) => call.mark(),
-            Worker::Due(mark, _) => *mark,
+            Worker::Due(mark, ..) => *mark,
         }
     }
 
@@ -321,10 +315,9 @@ impl Record {
     }
 
     pub async fn call_worker(&mut self) -> Result<(), Refusal> {
-        let Worker::Due(mark, entries) = &mut self.worker else { return Ok(()) };
+        let Worker::Due(mark, placement, entries) = &mut self.worker else { return Ok(()) };
         let (mark, entries) = (*mark, std::mem::take(entries));
-        let first = entries.first().map(|it| &it.warrant);
-        let call = Call::place(&self.upstream, first.map_or(0, Warrant::placement)).await?;
+        let call = Call::place(&self.upstream, *placement).await?;
         call.set_mark(mark);
         self.worker = Worker::Called(call);
         self.open(entries);
@@ -390,7 +383,7 @@ impl Record {
             {
                 (start.offset, start.witness) = (Offset::Through(mark.position), mark.witness);
             }
-            Some(Entry { id: *id, key: *key, warrant: resumption.warrant(), start })
+            Some(Entry { id: *id, key: *key, warrant: resumption.warrant.clone(), start })
         };
         self.open(self.shapes.iter().filter_map(entry).collect());
         bytes
@@ -403,7 +396,7 @@ impl Record {
         let bytes = encode(frames, self.encoding, &mut gzip);
         match &mut self.worker {
             Worker::Called(_) => self.interjected = gzip.zip(mark.gzip),
-            Worker::Due(mark, _) => mark.gzip = gzip,
+            Worker::Due(mark, ..) => mark.gzip = gzip,
         }
         Some(bytes)
     }

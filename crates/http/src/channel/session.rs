@@ -170,10 +170,6 @@ impl Session {
         })
     }
 
-    fn keep(&self, warrant: Warrant) -> Warrant<KeptShape> {
-        warrant.map(|shape| self.admission.serve.keep(&shape))
-    }
-
     fn obey(&mut self, order: Order) {
         match order {
             Order::Add(entry) => self.add(*entry),
@@ -193,7 +189,7 @@ impl Session {
         let is_new = client.received == Received::Nothing;
         let member = match is_new && self.has_most_opening() {
             true => Err(use_http()),
-            false => Member::new(&self.admission, self.keep(warrant)),
+            false => Member::new(&self.admission, warrant),
         };
         let mut member = match member {
             Ok(member) => member,
@@ -219,8 +215,7 @@ impl Session {
         self.channel.shapes().filter(|(_, member)| member.first_page.is_some()).count() >= MOST_OPENING
     }
 
-    fn renew(&mut self, id: ShapeId, warrant: Warrant) {
-        let warrant = self.keep(warrant);
+    fn renew(&mut self, id: ShapeId, warrant: Warrant<KeptShape>) {
         // One that is only waiting for its last checkpoint may have had a lapse of access.
         let is_valid = |it: &&mut Member| it.expiry().is_some_and(|expiry| expiry > Instant::now());
         match self.channel.shape_mut(id).filter(is_valid).map(|member| member.renew(warrant)) {

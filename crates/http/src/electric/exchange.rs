@@ -148,7 +148,7 @@ impl Exchange {
                 }
                 (Heard::Standby(link), Some(question)) => {
                     self.call.stand_by_on(link, 1);
-                    let keep = || Order::Keep(0, Box::new(question.warrant.shape.clone()));
+                    let keep = || Order::Keep(0, sv_serve::KeptShape::new(question.warrant.shape.clone()));
                     self.call.standby().into_iter().for_each(|standby| standby.send(keep()));
                 }
                 (Heard::Leave { is_lost }, _) if self.can_go_on() => {

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use sv_model::{Position, SourceHistory, Witness};
-use sv_query::Shape;
-use sv_serve::{Handle, ShapeId};
+use sv_model::{Position, SourceHistory, Witness, format};
+use sv_serve::{Handle, KeptShape, ShapeId};
 
 use super::messages::{ConversationId, Key, Mark};
 use crate::access::cipher::Cipher;
@@ -44,7 +43,7 @@ impl Up {
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// Has a standby keep a shape live.
-    Keep(Key, Box<Shape>),
+    Keep(Key, KeptShape),
     Forget(Key),
     /// Tells a standby how many queries it stands by for.
     Expect(usize),
@@ -56,10 +55,10 @@ pub enum Order {
     Drain,
     /// Begins a channel.
     Open(Box<ChannelStart>),
-    Add(Box<Entry>),
+    Add(#[serde(with = "format::packed")] Box<Entry>),
     Remove(ShapeId),
     /// The shape has been authorised with another token.
-    Renew(ShapeId, Box<Warrant>),
+    Renew(ShapeId, Box<Warrant<KeptShape>>),
     /// Removes the shape, and then sends this frame.
     End(ShapeId, Bytes),
 }
@@ -98,6 +97,7 @@ pub struct Settings {
 
 #[derive(Serialize, Deserialize)]
 pub struct ChannelStart {
+    #[serde(with = "format::packed")]
     pub entries: Vec<Entry>,
     pub encoding: Encoding,
     /// The last one of the channel so far.
@@ -126,7 +126,7 @@ pub enum Encoding {
 pub struct Entry {
     pub id: ShapeId,
     pub key: Key,
-    pub warrant: Warrant,
+    pub warrant: Warrant<KeptShape>,
     pub start: Start,
 }
 

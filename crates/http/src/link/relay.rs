@@ -11,7 +11,6 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_model::format;
-use sv_query::Shape;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -22,7 +21,7 @@ use super::messages::{Condition, Edition, Report};
 use super::orders::{Order, Up};
 use super::peer::Peer;
 use super::placement::{LAG, TICK};
-use crate::access::warrant::Warrant;
+use crate::access::warrant::Bearer;
 use crate::workers::Workers;
 
 /// An edge takes a node for stuck once it has missed a few reports.
@@ -177,22 +176,19 @@ impl Transit {
 /// whether a named shape is in force, since this node may have another file of shapes.
 fn adopt(order: &mut Order, delay: Duration) {
     let bring_forward = |at: &mut Instant| *at = at.checked_sub(delay).unwrap_or(*at);
-    let adopt_shape =
-        |shape: &mut Shape| shape.name.iter_mut().for_each(|it| Arc::make_mut(it).is_relayed = true);
-    let adopt_warrant = |Warrant { shape, bearer, .. }: &mut Warrant| {
-        adopt_shape(shape);
-        bearer.iter_mut().for_each(|bearer| bring_forward(&mut bearer.expiry));
-    };
+    let adopt_bearer =
+        |bearer: &mut Option<Bearer>| bearer.iter_mut().for_each(|it| bring_forward(&mut it.expiry));
     match order {
-        Order::Keep(_, shape) => adopt_shape(shape),
-        Order::Renew(_, warrant) => adopt_warrant(warrant),
+        Order::Renew(_, warrant) => adopt_bearer(&mut warrant.bearer),
         Order::Answer(question) => {
-            adopt_warrant(&mut question.warrant);
+            question.warrant.shape.name.iter_mut().for_each(|it| Arc::make_mut(it).is_relayed = true);
+            adopt_bearer(&mut question.warrant.bearer);
             question.continuation.expiry.iter_mut().for_each(|expiry| bring_forward(&mut expiry.0));
         }
-        Order::Open(start) => start.entries.iter_mut().for_each(|it| adopt_warrant(&mut it.warrant)),
-        Order::Add(entry) => adopt_warrant(&mut entry.warrant),
-        Order::Forget(_)
+        Order::Open(start) => start.entries.iter_mut().for_each(|it| adopt_bearer(&mut it.warrant.bearer)),
+        Order::Add(entry) => adopt_bearer(&mut entry.warrant.bearer),
+        Order::Keep(..)
+        | Order::Forget(_)
         | Order::Expect(_)
         | Order::Offer(_)
         | Order::Drain

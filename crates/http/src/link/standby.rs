@@ -58,7 +58,7 @@ impl Standby {
             match order {
                 Order::Answer(_) | Order::Open(_) => return Some(order),
                 Order::Keep(key, shape) => {
-                    let (shape, next_attempt) = (serve.keep(&shape), Instant::now());
+                    let next_attempt = Instant::now();
                     self.shapes.reserve_exact(1);
                     self.shapes.push(Kept { key, shape, subscription: None, failures: 0, next_attempt });
                 }

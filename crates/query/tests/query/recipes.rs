@@ -19,7 +19,14 @@ struct Templates<'a> {
     catalog: &'a Catalog,
     keys: KeyChoice,
     known: Vec<(Plan, Recipe)>,
-    text: Option<Vec<u8>>,
+    text: Option<Shape>,
+}
+
+fn text_of(shape: &Shape) -> Shape {
+    let mut text = shape.clone();
+    let values = text.take_values();
+    assert_eq!(text.with_values(&values), *shape);
+    text
 }
 
 impl Templates<'_> {
@@ -29,7 +36,7 @@ impl Templates<'_> {
 
     /// Checks every recipe that accepts the shape against planning, and returns whether there is one.
     fn ask(&mut self, shape: &Shape) -> Result<bool, QueryError> {
-        assert_eq!(*self.text.get_or_insert_with(|| shape.text()), shape.text());
+        assert_eq!(*self.text.get_or_insert_with(|| text_of(shape)), text_of(shape));
         let collations = || Collations::new(schema::collations(self.catalog));
         let query = Query::parse(shape);
         let planned =
@@ -349,6 +356,6 @@ fn a_text_has_all_but_the_values() {
     for (number, change) in changes.iter().enumerate() {
         let mut changed = shape.clone();
         change(&mut changed);
-        assert_ne!(changed.text(), shape.text(), "{number}");
+        assert_ne!(text_of(&changed), text_of(&shape), "{number}");
     }
 }

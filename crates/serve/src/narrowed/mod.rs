@@ -137,18 +137,18 @@ impl Narrowed {
         if reason == label(GivesUp::TooManyGroups) {
             self.host.audiences.note_large(self.scope_name);
         }
-        let (Host { node, planner, .. }, shape) = (&*self.host, self.shape.shape());
+        let (Host { node, planner, .. }, shape) = (&*self.host, &self.shape);
         let name = self.name;
         let known = node.registry.read().find_on(name, &Paths::Exactly(self.paths));
         let own = match known {
-            None => planner.subscribe_on(self.paths, name, &shape).await?,
+            None => planner.subscribe_on(self.paths, shape).await?,
             known => known,
         };
         let is_alike = |own: &Arc<Shared>| {
             (own.identity, own.lineage.current()) == (self.identity, scope.lineage.current())
         };
         let own = own.filter(is_alike).ok_or_else(Refusal::overtaken)?;
-        node.note_name(&own, &shape)?;
+        node.note_name(&own, shape.text())?;
         own.shape.get_or_init(|| self.shape.clone());
         own.chosen_at.fetch_max(self.chosen_at.load(Relaxed), Relaxed);
         count(reason);
