@@ -94,13 +94,15 @@ doc:
 	RUSTDOCFLAGS='-D warnings' cargo doc --workspace --locked --no-deps --document-private-items
 
 # The files of a release, in dist/ (docs/deployment.md). Zig links the binary against an old glibc, so that it runs on any
-# later one. `dist-test` installs those files as an ordinary user, and uses them.
+# later one. Whole-program optimisation makes it faster, but takes too long for other builds (journal/whole-program.md).
+# `dist-test` installs those files as an ordinary user, and uses them.
 GLIBC = 2.17
 TRIPLE = $(shell uname -m)-unknown-linux-gnu
 ZIG_ROOT = $(abspath $(TARGET))/zig
 .PHONY: dist dist-test
 dist: $(ZIG_ROOT)/bin/cargo-zigbuild
 	PYTHONPATH=$(ZIG_ROOT) CARGO_PROFILE_RELEASE_DEBUG=false CARGO_PROFILE_RELEASE_STRIP=true \
+		CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 \
 		$< zigbuild --release --locked -p sharedview --target $(TRIPLE).$(GLIBC)
 	@# No trace of a planted bug may be in it.
 	(echo SV_PLANTED_BUG; cut -f1 tools/testing/simulation/planted.tsv | tail -n +2) | \
