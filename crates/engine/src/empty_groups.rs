@@ -4,7 +4,7 @@
 //! that knowledge current for everybody else: any change to a group removes it from here. This is only a cache.
 //! Forgetting a group costs a read, and changes no answer.
 
-use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Group, Key, Position, planted};
+use sv_model::{Arrangement, ArrangementId, Catalog, Group, Key, KeyedBatch, Position, planted};
 
 use crate::caches::Directories;
 use crate::ids::Map;
@@ -100,17 +100,16 @@ impl EmptyGroups {
         }
     }
 
-    pub fn apply(&mut self, batch: &Batch) {
+    pub fn apply(&mut self, batch: &KeyedBatch) {
         self.directories.apply(batch);
         for (Arrangement { table, by }, keys) in
             self.arrangements.values_mut().filter(|(_, keys)| !keys.is_empty())
         {
-            let changes = batch.transactions.iter().flat_map(|transaction| &transaction.changes);
-            let changes =
-                changes.filter(|change| !planted!("filled-group-thought-empty") || change.old.is_some());
-            for change in changes.filter(|change| change.table == *table) {
-                change.each_key(by, |key| self.bytes -= forget(keys, key));
-            }
+            batch.each_key(*table, by, |key| {
+                if !planted!("filled-group-thought-empty") || batch.change(key.of).1.old.is_some() {
+                    self.bytes -= forget(keys, key.encoded);
+                }
+            });
         }
     }
 

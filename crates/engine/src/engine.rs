@@ -6,7 +6,7 @@ mod scopes;
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Epoch, Group, Mark, Position, Priority, Slot, Want};
+use sv_model::{Catalog, Epoch, Group, KeyedBatch, Mark, Position, Priority, Slot, Want};
 use sv_query::{Params, Plan};
 
 use self::relations::Relations;
@@ -329,9 +329,9 @@ impl Engine {
         self.writer.clear(&mut self.worker, frontier);
     }
 
-    fn follow(&mut self, batch: &Arc<Batch>) {
+    fn follow(&mut self, batch: &KeyedBatch) {
         assert!((batch.epoch, batch.from) == (self.epoch(), self.mark()), "the log has a gap");
-        for catalog in batch.transactions.iter().filter_map(|transaction| transaction.catalog.as_ref()) {
+        for (_, catalog) in batch.catalogs() {
             let before = self.writer.migrate(catalog.clone());
             let ended = self.worker.ended_by_migration(self.shared(), &before);
             ended.into_iter().for_each(|(id, ending)| self.end(id, ending));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use sv_model::{
-    ArrangementId, Batch, Checkpoint, Cursor, Directory, Epoch, Group, Page, Position, Priority, Row, Want,
+    ArrangementId, Checkpoint, Cursor, Directory, Epoch, Group, KeyedBatch, Page, Position, Priority, Row,
+    Want,
 };
 use sv_query::{EvalError, Filter, Params, Plan};
 
@@ -22,7 +23,7 @@ pub enum Input {
     /// Forget everything, and follow the log from here.
     Start(Checkpoint),
     /// It begins exactly where the last one ended.
-    Batch(Arc<Batch>),
+    Batch(KeyedBatch),
     /// The plan must have been made against the engine's current catalog, and its arrangements must have begun.
     /// The answer is [`Effect::Subscribed`], unless the engine is full.
     Subscribe {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use sv_model::{Batch, Change};
+use sv_model::{Change, KeyedBatch};
 
 use crate::tuning::Threshold;
 
@@ -51,11 +51,11 @@ pub struct LargeTransactions {
 }
 
 impl LargeTransactions {
-    pub fn follow(&mut self, batch: &Batch, now: Duration, buffer_bytes: usize) {
+    pub fn follow(&mut self, batch: &KeyedBatch, now: Duration, buffer_bytes: usize) {
         if batch.from.is_whole() {
             self.arriving = Size::default();
         }
-        for transaction in &batch.transactions {
+        for transaction in batch.transactions() {
             let size = std::mem::take(&mut self.arriving).with(&transaction.changes);
             if transaction.position > batch.to.frontier() {
                 self.arriving = size;

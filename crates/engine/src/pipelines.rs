@@ -1,9 +1,8 @@
 //! Live delivery for all plans: each batch goes to the pipelines that it concerns.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use sv_model::Batch;
+use sv_model::KeyedBatch;
 
 use crate::budget::Budget;
 use crate::ids::{PlanId, ReadId};
@@ -60,7 +59,7 @@ impl Pipelines {
         shared: &Shared,
         worker: &mut Worker,
         live: &mut Live,
-        batch: &Arc<Batch>,
+        batch: &KeyedBatch,
         mut changed: BTreeMap<PlanId, Changed>,
     ) {
         worker.counters.split_transactions +=

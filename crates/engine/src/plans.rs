@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::hash::Hash;
-use std::ops::Range;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_model::{Change, Key, KeySpec, TableId};
+use sv_model::{Change, ChangeNumber, Key, KeySpec, KeyedBatch, TableId};
 use sv_query::{Digest, Keys, Params, Plan, Screen};
 
 use crate::ids::{FamilyId, Map, PathId, PlanId, SubscriptionId};
@@ -180,23 +179,22 @@ impl Plans {
     }
 
     /// The number of each change with each plan that it may concern, in order. Nearly all changes concern none.
-    pub fn sift(&self, views: &Views, changes: &[&Change]) -> Vec<(usize, PlanId)> {
-        let (mut tables, mut found, mut keys) = (Vec::new(), Vec::new(), KeyList::default());
-        for change in changes {
-            tables.extend((!tables.contains(&change.table)).then_some(change.table));
-        }
-        for table in tables {
+    pub fn sift(&self, views: &Views, batch: &KeyedBatch) -> Vec<(ChangeNumber, PlanId)> {
+        let mut found = Vec::new();
+        for table in batch.tables() {
             let sieves = self.sieves.range((table, KeySpec::default())..);
             for ((_, by), sieve) in sieves.take_while(|((own, _), _)| *own == table) {
-                keys.refill(changes, table, by);
+                // Lookups that follow one another closely wait for memory together, so each index has a loop of its own.
                 if !sieve.by_constant.is_empty() {
-                    for (number, key) in keys.iter().filter(|(_, key)| sieve.by_constant.has(key)) {
-                        found.extend(sieve.by_constant.get(key).map(|(plan, _)| (number, plan)));
-                    }
+                    batch.each_key(table, by, |key| {
+                        if sieve.by_constant.has(key.encoded) {
+                            found.extend(sieve.by_constant.get(key.encoded).map(|(plan, _)| (key.of, plan)));
+                        }
+                    });
                 }
                 for (family, plans) in &sieve.by_family {
                     let holders = views.holders(*family);
-                    for (number, _) in keys.iter().filter(|(_, key)| holders.has(key)) {
+                    for number in batch.changes_with(table, by, |key| holders.has(key)) {
                         found.extend(plans.iter().map(|plan| (number, *plan)));
                     }
                 }
@@ -204,47 +202,20 @@ impl Plans {
         }
         found.sort_unstable();
         found.dedup();
-        found.retain(|&(number, id)| self.entries[id].may_notice(changes[number]));
+        found.retain(|&(number, id)| self.entries[id].may_notice(batch.change(number).1));
         found
     }
 
     /// The numbers of the changes that may concern one plan, in order.
-    pub fn sift_for(&self, views: &Views, id: PlanId, changes: &[&Change]) -> Vec<usize> {
-        let (router, mut found, mut keys) = (self.router(views, id), Vec::new(), KeyList::default());
+    pub fn sift_for(&self, views: &Views, id: PlanId, batch: &KeyedBatch) -> Vec<ChangeNumber> {
+        let (router, mut found) = (self.router(views, id), Vec::new());
         for &path in &router.plan.routes()[0] {
-            keys.refill(changes, router.plan.plan.table.id, &router.plan.path(path).index.by);
-            found.extend(keys.iter().filter(|(_, key)| router.may_concern(path, key)).map(|it| it.0));
+            let (table, by) = (router.plan.plan.table.id, &router.plan.path(path).index.by);
+            found.extend(batch.changes_with(table, by, |key| router.may_concern(path, key)));
         }
         found.sort_unstable();
         found.dedup();
         found
-    }
-}
-
-/// The keys of some changes, each with its change's number. They are all made before any is looked up, because lookups
-/// that follow one another closely wait for memory together. They then cost about the same when an index has outgrown the
-/// processor's cache.
-#[derive(Default)]
-struct KeyList {
-    bytes: Vec<u8>,
-    keys: Vec<(usize, Range<usize>)>,
-}
-
-impl KeyList {
-    fn refill(&mut self, changes: &[&Change], table: TableId, by: &KeySpec) {
-        let KeyList { bytes, keys } = self;
-        bytes.clear();
-        keys.clear();
-        for (number, change) in changes.iter().enumerate().filter(|(_, change)| change.table == table) {
-            change.each_key(by, |key| {
-                keys.push((number, bytes.len()..bytes.len() + key.len()));
-                bytes.extend_from_slice(key);
-            });
-        }
-    }
-
-    fn iter(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        self.keys.iter().map(|(number, key)| (*number, &self.bytes[key.clone()]))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use sv_model::{Batch, Catalog, Checkpoint, Group, Key, Mark, Position, Priority, Want};
+use sv_model::{Catalog, Checkpoint, Group, Key, KeyedBatch, Mark, Position, Priority, Want};
 use sv_query::{Params, Plan};
 
 use crate::budget::Budget;
@@ -88,7 +88,7 @@ impl Writer {
     /// returns all the views that it changed.
     pub fn apply(
         &mut self,
-        batch: &Batch,
+        batch: &KeyedBatch,
         counters: &mut Counters,
     ) -> (BTreeMap<PlanId, Changed>, Vec<ViewId>) {
         let (shared, mut changed) = (&mut self.shared, BTreeMap::<PlanId, Changed>::new());
@@ -103,13 +103,10 @@ impl Writer {
         shared.empty.apply(batch);
         shared.own_rows.apply(batch);
         shared.mark = batch.to;
-        let changes =
-            batch.transactions.iter().flat_map(|it| it.changes.iter().map(move |change| (it, change)));
-        let (of, changes): (Vec<_>, Vec<_>) = changes.unzip();
-        for of_one_change in shared.plans.sift(&shared.views, &changes).chunk_by(|a, b| a.0 == b.0) {
-            let mut made = Made::default();
-            for &(at, plan) in of_one_change {
-                let candidates = shared.router(plan).candidates(of[at], changes[at], &mut made);
+        for of_one_change in shared.plans.sift(&shared.views, batch).chunk_by(|a, b| a.0 == b.0) {
+            let ((of, change), mut made) = (batch.change(of_one_change[0].0), Made::default());
+            for &(_, plan) in of_one_change {
+                let candidates = shared.router(plan).candidates(of, change, &mut made);
                 candidates.into_iter().for_each(|it| changed.entry(plan).or_default().rows.push(it));
             }
         }

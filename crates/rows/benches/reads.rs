@@ -105,7 +105,7 @@ async fn measure(users: u64, each: u64, rows: u64) {
         let id = version * 7919 % all;
         world.commit([(id, Some(task_at(id, version)))]);
         let (batch, began) = (world.cut(usize::MAX), cpu_time());
-        world.cache.hear(&batch);
+        world.cache.follow(&batch);
         writing += cpu_time() - began;
     }
     report("the writer, for a batch of one change", writing, changes as usize);

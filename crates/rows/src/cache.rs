@@ -3,12 +3,10 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use sv_limits::{Account, Fuel};
-use sv_model::{Page, Priority, Want};
-use sv_ports::{LogEvent, Read, Store, StoreError};
+use sv_model::{Checkpoint, KeyedBatch, Page, Priority, Want};
+use sv_ports::{Read, Store, StoreError};
 use tokio::time::Instant;
 
 use crate::fill::Fills;
@@ -66,16 +64,17 @@ impl RowCache {
         RowCache { shared: self.shared.clone(), fuel: Some(fuel) }
     }
 
-    /// One writer must call it with each event of the log, in order. A read that is ahead of the writer goes to the store.
-    pub fn hear(&self, event: &LogEvent) {
-        let mut sweep = self.shared.sweep.lock();
-        self.groups().hear(event);
-        sweep.run_if_due(self.groups());
+    /// One writer must call this and [`RowCache::follow`] with each event of the log, in order. A read that is ahead of the
+    /// writer goes to the store.
+    pub fn start(&self, checkpoint: &Checkpoint) {
+        let _writer = self.shared.sweep.lock();
+        self.groups().start(checkpoint);
     }
 
-    /// Passes on the log, and [hears](RowCache::hear) each event first.
-    pub fn hearing(self, log: BoxStream<'static, LogEvent>) -> BoxStream<'static, LogEvent> {
-        log.inspect(move |event| self.hear(event)).boxed()
+    pub fn follow(&self, batch: &KeyedBatch) {
+        let mut sweep = self.shared.sweep.lock();
+        self.groups().follow(batch);
+        sweep.run_if_due(self.groups());
     }
 
     /// What it has charged to the account.

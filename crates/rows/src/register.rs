@@ -10,10 +10,10 @@ use dashmap::DashMap;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use sv_model::{
-    ArrangementId, Batch, Catalog, Change, Group, Key, Mark, Position, SourceHistory, Table, TableId,
-    Transaction, planted,
+    ArrangementId, Catalog, Change, Checkpoint, Group, Key, KeyedBatch, Mark, Position, SourceHistory, Table,
+    TableId, Transaction, planted,
 };
-use sv_ports::{LogEvent, Read};
+use sv_ports::Read;
 
 use crate::group::{Arranged, Cached, ChangedRows, Logged, MOST_PENDING, Phase};
 use crate::memory::{Demand, Memory};
@@ -124,34 +124,26 @@ impl Groups {
         self.map.remove_if(&cached.group, |_, it| Arc::ptr_eq(it, cached));
     }
 
-    pub fn hear(&self, event: &LogEvent) {
-        match event {
-            LogEvent::Start(start) => {
-                let register = &mut *self.register.lock();
-                register.history.epoch = start.epoch;
-                (register.frontier, register.begun) = (start.position, Mark::whole(start.position));
-                register.begin(start.position, &start.catalog);
-            }
-            LogEvent::Batch(batch) => self.follow(batch),
-        }
+    pub fn start(&self, start: &Checkpoint) {
+        let register = &mut *self.register.lock();
+        register.history.epoch = start.epoch;
+        (register.frontier, register.begun) = (start.position, Mark::whole(start.position));
+        register.begin(start.position, &start.catalog);
     }
 
-    fn follow(&self, batch: &Batch) {
-        let mut spare_work = WORK_PER_BATCH;
-        for transactions in batch.by_catalog() {
-            let mut register = self.register.lock();
-            register.begun = batch.to;
-            transactions[0].catalog.iter().for_each(|it| register.migrate(transactions[0].position, it));
-            let all = Vec::from_iter(register.arranged.iter().map(|(id, it)| (*id, it.clone())));
-            drop(register);
-            for (id, arranged) in &all {
-                for transaction in transactions {
-                    for change in
-                        transaction.changes.iter().filter(|change| change.table == arranged.table.id)
-                    {
-                        self.take((*id, arranged), transaction, change, &mut spare_work);
-                    }
-                }
+    /// A migration ends the groups that it affects, so they need none of the changes that came before it in the batch.
+    pub fn follow(&self, batch: &KeyedBatch) {
+        let (mut register, mut spare_work) = (self.register.lock(), WORK_PER_BATCH);
+        register.begun = batch.to;
+        batch.catalogs().for_each(|(of, catalog)| register.migrate(of.position, catalog));
+        let all = Vec::from_iter(register.arranged.iter().map(|(id, it)| (*id, it.clone())));
+        drop(register);
+        for (id, arranged) in &all {
+            let is_held =
+                |key: &[u8]| self.map.contains_key(&Group { arrangement: *id, key: Key::from_encoded(key) });
+            for number in batch.changes_with(arranged.table.id, &arranged.by, is_held) {
+                let (transaction, change) = batch.change(number);
+                self.take((*id, arranged), transaction, change, &mut spare_work);
             }
         }
         let register = &mut *self.register.lock();

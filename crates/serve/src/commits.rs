@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use sv_model::{Batch, Position, Xid};
+use sv_model::{KeyedBatch, Position, Xid};
 
 use crate::snapshot::Committed;
 use crate::timeline::Timeline;
@@ -24,8 +24,8 @@ impl Commits {
         self.timeline.clear();
     }
 
-    pub fn note(&mut self, batch: &Batch) {
-        for transaction in batch.transactions.iter().filter(|it| it.position <= batch.to.frontier()) {
+    pub fn note(&mut self, batch: &KeyedBatch) {
+        for transaction in batch.transactions().filter(|it| it.position <= batch.to.frontier()) {
             self.committed.note(transaction.xid, transaction.position);
             if let Some(commits) = &mut self.since_asking {
                 commits.push((transaction.xid, transaction.position));

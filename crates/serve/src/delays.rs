@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
-use sv_model::{Batch, Position};
+use sv_model::{KeyedBatch, Position};
 use tokio::time::Instant;
 
 /// Commits closer together than this many microseconds share one entry.
@@ -30,10 +30,10 @@ pub(crate) struct Delays {
 }
 
 impl Delays {
-    pub fn arrived(&mut self, batch: &Batch) {
-        let Some(oldest) = batch.transactions.first() else { return };
+    pub fn arrived(&mut self, batch: &KeyedBatch) {
+        let Some(oldest) = batch.transactions().next() else { return };
         self.worst_lag = self.worst_lag.max(seconds_since(oldest.committed_at));
-        for transaction in &batch.transactions {
+        for transaction in batch.transactions() {
             if self.commits.back().is_none_or(|(_, last)| transaction.committed_at - last >= RESOLUTION) {
                 self.commits.push_back((transaction.position, transaction.committed_at));
             }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
 use sv_engine::{Input, Part, ReadFailure, TICK};
-use sv_ports::{LogEvent, with_backlog};
+use sv_model::KeyedBatch;
 use tokio::task::yield_now;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
@@ -20,13 +20,14 @@ use crate::intake::Intake;
 use crate::lag::{Lag, LagMeter};
 use crate::node::Node;
 use crate::reads::{Finished, Reads};
-use crate::shared_log::Heard;
+use crate::shared_log::{Heard, News};
 use crate::state::State;
 use crate::upkeep::Upkeep;
 
 const BACKLOG_SLICE: Duration = Duration::from_millis(20);
 /// Batches that are waiting are joined, up to one part in this many of the buffer, and routed once.
 const BACKLOG_SHARE: usize = 512;
+const MOST_BATCHES: usize = 256;
 /// A step enters at most this many subscriptions, which take about ten microseconds each.
 const ERRANDS_PER_STEP: usize = 2048;
 /// With so many clients waiting to catch up, as after another node's death, the driver trades a little delay for
@@ -116,12 +117,9 @@ impl Driver {
         let (began, mut next) = (Instant::now(), Some(first));
         let is_behind = loop {
             let Some(mut heard) = next else { break false };
-            match heard.event {
-                LogEvent::Start(_) => (self.meter, self.lag, self.intake) = Default::default(),
-                LogEvent::Batch(batch) => {
-                    let limit_bytes = self.node.config.buffer_bytes / BACKLOG_SHARE;
-                    heard.event = LogEvent::Batch(with_backlog(batch, &mut self.log, limit_bytes));
-                }
+            match &mut heard.news {
+                News::Start(_) => (self.meter, self.lag, self.intake) = Default::default(),
+                News::Batch(batch) => self.add_backlog(batch),
             }
             self.node.state.write().take(heard);
             self.intake.review(self.node.state.read().backlog(), &self.lag);
@@ -136,6 +134,18 @@ impl Driver {
         }
         (self.worked_for, self.has_heard) = (self.worked_for + began.elapsed(), true);
         is_behind
+    }
+
+    /// Each batch has a cost of its own, so a worker that took its backlog one batch at a time might never gain on the log.
+    fn add_backlog(&mut self, batch: &mut KeyedBatch) {
+        while batch.bytes() < self.node.config.buffer_bytes / BACKLOG_SHARE
+            && batch.batches().len() < MOST_BATCHES
+        {
+            let follows = |it: &Heard| matches!(&it.news, News::Batch(next) if batch.can_take(next));
+            let next = Pin::new(&mut self.log).next_if(follows).now_or_never().flatten();
+            let Some(Heard { news: News::Batch(next), .. }) = next else { break };
+            batch.take(next);
+        }
     }
 
     /// Does one slice of the engine's work, and starts the reads that it wants.

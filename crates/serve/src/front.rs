@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use sv_limits::Scheduler;
-use sv_model::{Batch, Catalog, Epoch, Mark, Position};
+use sv_model::{Catalog, Epoch, KeyedBatch, Mark, Position};
 use sv_ports::watch;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
@@ -126,7 +126,7 @@ impl Front {
 
     /// Call it once the batch's catalog has been published and its commits noted, and before any tail or lane gets as far
     /// as the batch.
-    pub fn advance(&self, batch: &Batch) {
+    pub fn advance(&self, batch: &KeyedBatch) {
         self.move_to(batch.epoch, batch.to, |commits| {
             commits.note(batch);
         });

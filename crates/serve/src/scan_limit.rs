@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use sv_engine::{Map, SubscriptionId};
-use sv_model::{Batch, Position, Table, TableId, TableName};
+use sv_model::{KeyedBatch, Position, Table, TableId, TableName};
 use sv_query::Digest;
 use tokio::time::Instant;
 
@@ -91,8 +91,8 @@ impl ScanLimits {
         self.turns[usize::from(is_scan)] += 1;
     }
 
-    pub fn count_changes(&mut self, batch: &Batch) {
-        for transaction in &batch.transactions {
+    pub fn count_changes(&mut self, batch: &KeyedBatch) {
+        for transaction in batch.transactions() {
             for same in transaction.changes.chunk_by(|one, next| one.table == next.table) {
                 self.changes.entry(same[0].table).or_default().add(transaction.position, same.len() as u64);
             }

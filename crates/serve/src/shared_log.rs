@@ -3,14 +3,13 @@
 //! ```text
 //!            the slowest      the fastest
 //!                 ▼                ▼
-//!  dropped ◄──  [ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ]  ◄── witnesses, the judge of named shapes ◄── row cache ◄── log
+//!  dropped ◄──  [ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ▪ ]  ◄── witnesses, the judge of named shapes ◄── row cache ◄── keys ◄── log
 //! ```
 //!
 //! The queue is filled only so far ahead of the fastest worker, so a node that is late as a whole leaves the log where it is
 //! saved. It does not wait for the slowest. A worker whose next batch has been dropped replays the saved log by itself,
 //! until it is back in the queue.
 
-use std::borrow::Borrow;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -18,8 +17,9 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
-use sv_model::{Batch, Catalog, Checkpoint, SourceHistory, planted};
+use sv_model::{Catalog, Checkpoint, KeyMaker, KeyedBatch, SourceHistory, planted};
 use sv_ports::{Anchor, LogEvent, ResumePoint};
+use sv_rows::RowCache;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 
@@ -36,14 +36,15 @@ const ENTRY_BYTES: usize = 256;
 /// An event, and the commits of the history that it belongs to.
 #[derive(Clone)]
 pub(crate) struct Heard {
-    pub event: LogEvent,
+    pub news: News,
     pub commits: KnownCommits,
 }
 
-impl Borrow<LogEvent> for Heard {
-    fn borrow(&self) -> &LogEvent {
-        &self.event
-    }
+/// A [`LogEvent`] whose keys have been made.
+#[derive(Clone)]
+pub(crate) enum News {
+    Start(Checkpoint),
+    Batch(KeyedBatch),
 }
 
 /// How far the node, or one worker, has come.
@@ -59,11 +60,11 @@ impl Place {
         Place { point: ResumePoint { catalog: catalog.clone(), ..point }, commits }
     }
 
-    fn pass(&mut self, batch: &Batch) {
+    fn pass(&mut self, batch: &KeyedBatch) {
         self.point.mark = batch.to;
-        self.point.last = batch.transactions.last().map(Anchor::of).or(self.point.last);
-        if let Some(catalog) =
-            catalogs(batch).next_back().filter(|_| !planted!("worker-starts-with-an-old-catalog"))
+        self.point.last = batch.transactions().next_back().map(Anchor::of).or(self.point.last);
+        if let Some((_, catalog)) =
+            batch.catalogs().next_back().filter(|_| !planted!("worker-starts-with-an-old-catalog"))
         {
             self.point.catalog = catalog.clone();
         }
@@ -81,13 +82,9 @@ impl Place {
     /// There is none inside a transaction.
     fn start(&self) -> Option<Heard> {
         let ResumePoint { epoch, mark, catalog, .. } = self.point.clone();
-        let event = LogEvent::Start(Checkpoint { epoch, position: mark.position, catalog });
-        mark.is_whole().then(|| Heard { event, commits: self.commits.clone() })
+        let news = News::Start(Checkpoint { epoch, position: mark.position, catalog });
+        mark.is_whole().then(|| Heard { news, commits: self.commits.clone() })
     }
-}
-
-fn catalogs(batch: &Batch) -> impl DoubleEndedIterator<Item = &Arc<Catalog>> {
-    batch.transactions.iter().filter_map(|it| it.catalog.as_ref())
 }
 
 #[derive(Default)]
@@ -134,7 +131,7 @@ impl Queue {
     /// The number of the event that follows a place, if it is still here or is the next to come.
     fn number_after(&self, place: &Place) -> Option<usize> {
         let follows = |(heard, _): &(Heard, usize)| {
-            matches!(&heard.event, LogEvent::Batch(batch) if batch.from == place.point.mark)
+            matches!(&heard.news, News::Batch(batch) if batch.from == place.point.mark)
                 && heard.commits.is(&place.commits)
         };
         let is_at_end = self.end.as_ref().is_some_and(|end| end.point.mark == place.point.mark);
@@ -159,7 +156,12 @@ impl SharedLog {
         Arc::new(SharedLog { common, queue, has_grown, was_read })
     }
 
-    pub async fn fill(self: Arc<Self>, mut events: BoxStream<'static, LogEvent>) -> Infallible {
+    pub async fn fill(
+        self: Arc<Self>,
+        mut events: BoxStream<'static, LogEvent>,
+        rows: RowCache,
+    ) -> Infallible {
+        let mut maker = KeyMaker::default();
         let has_room = |queue: &Queue| {
             queue.bytes_from(queue.fastest()) <= self.common.config.buffer_bytes / READ_AHEAD_SHARE
         };
@@ -168,24 +170,38 @@ impl SharedLog {
                 self.was_read.notified().await;
             }
             let Some(event) = events.next().await else { return std::future::pending().await };
-            self.add(event);
+            match event {
+                LogEvent::Start(checkpoint) => {
+                    maker = KeyMaker::new(&checkpoint.catalog);
+                    rows.start(&checkpoint);
+                    self.add(News::Start(checkpoint));
+                }
+                LogEvent::Batch(batch) => {
+                    let batch = maker.key(batch);
+                    if let Some((_, catalog)) = batch.catalogs().next_back() {
+                        maker = KeyMaker::new(catalog);
+                    }
+                    rows.follow(&batch);
+                    self.add(News::Batch(batch));
+                }
+            }
             self.has_grown.notify_waiters();
             consume_budget().await;
         }
     }
 
-    fn add(&self, event: LogEvent) {
+    fn add(&self, news: News) {
         let (queue, config) = (&mut *self.queue.lock(), &self.common.config);
         let former = queue.catalog();
-        let (end, bytes) = match &event {
-            LogEvent::Start(checkpoint) => {
+        let (end, bytes) = match &news {
+            News::Start(checkpoint) => {
                 let commits = KnownCommits::after(checkpoint.position, config.recent_commits);
                 self.common.judged_at.set(checkpoint.position);
                 (queue.end.insert(Place::at(checkpoint, commits)), 0)
             }
-            LogEvent::Batch(batch) => {
+            News::Batch(batch) => {
                 let end = queue.end.as_mut().expect("the log opens with a start");
-                end.commits.note(batch);
+                batch.batches().for_each(|it| end.commits.note(it));
                 end.pass(batch);
                 (end, batch.bytes())
             }
@@ -195,7 +211,7 @@ impl SharedLog {
             self.common.judged_at.set(end.point.mark.position);
             self.common.shapes_judge.get().into_iter().for_each(|judge| judge.take_catalog(catalog));
         }
-        queue.events.push_back((Heard { event, commits: end.commits.clone() }, queue.bytes));
+        queue.events.push_back((Heard { news, commits: end.commits.clone() }, queue.bytes));
         queue.bytes += ENTRY_BYTES + bytes;
     }
 
@@ -258,9 +274,9 @@ impl Reader {
             heard = self.replay().await;
         }
         let Some(heard) = heard else { return shared.until(|| self.skip_to_end()).await };
-        match &heard.event {
-            LogEvent::Start(checkpoint) => self.place = Some(Place::at(checkpoint, heard.commits.clone())),
-            LogEvent::Batch(batch) => self.place.iter_mut().for_each(|place| place.pass(batch)),
+        match &heard.news {
+            News::Start(checkpoint) => self.place = Some(Place::at(checkpoint, heard.commits.clone())),
+            News::Batch(batch) => self.place.iter_mut().for_each(|place| place.pass(batch)),
         }
         heard
     }
@@ -294,10 +310,11 @@ impl Reader {
             shared.common.log.follow(Some(place.point.clone()))
         });
         let LogEvent::Batch(batch) = replay.next().await? else { return None };
-        catalogs(&batch).all(|catalog| place.is_in_incarnation_of(catalog)).then_some(())?;
+        let batch = KeyedBatch::from(batch);
+        batch.catalogs().all(|(_, catalog)| place.is_in_incarnation_of(catalog)).then_some(())?;
         let has_passed = || end().map_or(Some(false), |end| (end.point.mark >= batch.to).then_some(true));
         let is_same = shared.until(has_passed).await;
-        is_same.then(|| Heard { event: LogEvent::Batch(batch), commits: place.commits.clone() })
+        is_same.then(|| Heard { news: News::Batch(batch), commits: place.commits.clone() })
     }
 
     fn skip_to_end(&mut self) -> Option<Heard> {

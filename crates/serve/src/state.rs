@@ -18,8 +18,8 @@ use slotmap::SecondaryMap;
 use sv_engine::{
     Effect, Engine, Event, Input, Map, Part, Progress, ReadFailure, ReadId, RequestId, SubscriptionId, Usage,
 };
-use sv_model::{Arrangement, Batch, Checkpoint, ColumnId, Position, TableName};
-use sv_ports::{LogEvent, StoreError, Tab};
+use sv_model::{Arrangement, Checkpoint, ColumnId, KeyedBatch, Position, TableName};
+use sv_ports::{StoreError, Tab};
 use sv_query::{Digest, Params, Plan};
 use tokio::time::Instant;
 
@@ -37,7 +37,7 @@ use crate::requests::SyncPage;
 use crate::scan_limit::{ScanLimits, TOO_MANY_SCANS};
 use crate::scans::ScanCosts;
 use crate::shared::{Requests, Shared};
-use crate::shared_log::Heard;
+use crate::shared_log::{Heard, News};
 use crate::tail_writer::TailWriter;
 use crate::witnesses::KnownCommits;
 
@@ -178,10 +178,10 @@ impl State {
         self.tails.wake_clients();
     }
 
-    pub fn take(&mut self, Heard { event, commits }: Heard) {
-        match event {
-            LogEvent::Start(checkpoint) => self.start(checkpoint, commits),
-            LogEvent::Batch(batch) => self.follow(batch),
+    pub fn take(&mut self, Heard { news, commits }: Heard) {
+        match news {
+            News::Start(checkpoint) => self.start(checkpoint, commits),
+            News::Batch(batch) => self.follow(batch),
         }
     }
 
@@ -194,13 +194,13 @@ impl State {
         effects.into_iter().for_each(|effect| self.carry_out(effect, None));
     }
 
-    fn follow(&mut self, batch: Arc<Batch>) {
+    fn follow(&mut self, batch: KeyedBatch) {
         self.delays.arrived(&batch);
         self.scan_limits.count_changes(&batch);
         self.front.watches.hear(&batch).into_iter().for_each(|scope| self.tails.alert(scope));
         let now = Instant::now();
         let mut effects = self.engine.step(now - self.started, Input::Batch(batch.clone()));
-        if let Some(last) = batch.transactions.iter().rfind(|it| it.catalog.is_some()) {
+        if let Some((last, _)) = batch.catalogs().next_back() {
             self.publish_catalog(last.position, &mut effects);
         }
         self.front.advance(&batch);

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::Mutex;
 use sv_engine::SubscriptionId;
-use sv_model::{ArrangementId, Batch, Change, Group, Key, KeySpec, Position, Slot, TableId, planted};
+use sv_model::{ArrangementId, Group, Key, KeySpec, KeyedBatch, Position, Slot, TableId, planted};
 use sv_ports::group_hash;
 use sv_query::Plan;
 
@@ -84,25 +84,22 @@ impl Watches {
     }
 
     /// Call it before any scope gets as far as the batch. Returns the scopes whose clients must be woken once they may have.
-    pub fn hear(&self, batch: &Batch) -> Vec<SubscriptionId> {
+    pub fn hear(&self, batch: &KeyedBatch) -> Vec<SubscriptionId> {
         let (all, mut changed) = (&mut *self.0.lock(), BTreeMap::new());
         (all.heard, all.is_inside) = (batch.to.position, !batch.to.is_whole());
         for (id, Arranged { table, by, slots, .. }) in &all.arrangements {
-            let matters = |change: &&Change| {
+            batch.each_key(*table, by, |key| {
+                let hash = hash(&Group { arrangement: *id, key: Key::from_encoded(key.encoded) });
+                let mut watches = all.entries.range((hash, 0)..=(hash, u32::MAX)).peekable();
+                let Some((transaction, change)) = watches.peek().map(|_| batch.change(key.of)) else {
+                    return;
+                };
                 let sides = change.old.as_ref().zip(change.new.as_ref());
-                change.table == *table
-                    && !sides.is_some_and(|(old, new)| old.agrees_with(new, slots.iter().copied()))
-            };
-            for transaction in &batch.transactions {
-                for change in transaction.changes.iter().filter(matters) {
-                    change.each_key(by, |key| {
-                        let last: &mut Position = changed
-                            .entry(hash(&Group { arrangement: *id, key: Key::from_encoded(key) }))
-                            .or_default();
-                        *last = transaction.position.max(*last);
-                    });
+                if !sides.is_some_and(|(old, new)| old.agrees_with(new, slots.iter().copied())) {
+                    let last: &mut Position = changed.entry(hash).or_default();
+                    *last = transaction.position.max(*last);
                 }
-            }
+            });
         }
         for (hash, position) in changed {
             for (_, number) in all.entries.range((hash, 0)..=(hash, u32::MAX)) {

@@ -9,7 +9,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use sv_model::{Arrangement, ArrangementId, Batch, Catalog, Directory, Group, KeyFilter, Position, planted};
+use sv_model::{
+    Arrangement, ArrangementId, Catalog, Directory, Group, KeyFilter, KeyedBatch, Position, planted,
+};
 
 use crate::ids::Set;
 use crate::interface::{Fetch, FetchId, ReadFailure};
@@ -72,24 +74,20 @@ impl Directories {
         entry.empty_reads += 1;
     }
 
-    pub fn apply(&mut self, batch: &Batch) {
+    pub fn apply(&mut self, batch: &KeyedBatch) {
         for Entry { arrangement: Arrangement { table, by }, directory, fetch, .. } in
             self.entries.values_mut().filter(|it| it.directory.is_some() || it.fetch.is_some())
         {
-            let changes = batch.transactions.iter().flat_map(|transaction| &transaction.changes);
-            for change in changes.filter(|change| change.table == *table) {
+            batch.each_key(*table, by, |key| {
                 // The keys of the old row are there already.
-                let has_stayed = |new| {
-                    (change.old.as_ref())
-                        .is_some_and(|old| by.is_same_in(old, new) || planted!("directory-misses-an-update"))
-                };
-                let Some(new) = change.new.as_ref().filter(|new| !has_stayed(new)) else { continue };
-                by.each_key(new, |key| {
-                    let hash = KeyFilter::hash(key);
+                if key.may_be_new
+                    && !(planted!("directory-misses-an-update") && batch.change(key.of).1.old.is_some())
+                {
+                    let hash = KeyFilter::hash(key.encoded);
                     directory.iter_mut().for_each(|it| it.keys.insert(hash));
                     fetch.iter_mut().for_each(|(_, hashes)| _ = hashes.insert(hash));
-                });
-            }
+                }
+            });
         }
     }
 

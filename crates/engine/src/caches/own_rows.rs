@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use sv_model::{ArrangementId, Batch, Group, Key, Page, Position, Priority, Row, planted};
+use sv_model::{ArrangementId, Group, Key, KeyedBatch, Page, Position, Priority, Row, planted};
 
 use crate::budget::Budget;
 use crate::ids::{FamilyId, PlanId, ViewId};
@@ -76,7 +76,7 @@ impl OwnRows {
         self.frontiers.clear();
     }
 
-    pub fn apply(&mut self, batch: &Batch) {
+    pub fn apply(&mut self, batch: &KeyedBatch) {
         self.views.apply(batch);
     }
 

@@ -4,7 +4,7 @@
 //! own rows. The followers' inputs go to the rest of the engine, and only their effects reach the driver.
 
 use slotmap::SecondaryMap;
-use sv_model::{Batch, Position};
+use sv_model::{KeyedBatch, Position};
 
 use super::Engine;
 use crate::ids::{PlanId, RequestId, Set, SubscriptionId, ViewId};
@@ -136,7 +136,7 @@ impl Engine {
     }
 
     /// Tells the followers of the views that a batch has changed, once their transactions are whole.
-    pub(super) fn follow_related(&mut self, batch: &Batch, views: Vec<ViewId>) {
+    pub(super) fn follow_related(&mut self, batch: &KeyedBatch, views: Vec<ViewId>) {
         let changed = &mut self.relations.changed;
         changed.extend(views);
         changed.sort();

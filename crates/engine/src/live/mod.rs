@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotmap::SlotMap;
-use sv_model::{Batch, Position, Priority, planted};
+use sv_model::{KeyedBatch, Position, Priority, planted};
 
 use self::deliveries::Deliveries;
 pub use self::joining::Live;
@@ -93,7 +93,7 @@ pub struct Pipeline {
     /// The first waits for views or for a free read. All that arrives meanwhile is merged into a second.
     unlocated: VecDeque<Unlocated>,
     /// The batches of the unlocated spans. Their rows are sifted again once the views are hydrated.
-    batches: VecDeque<(Arc<Batch>, usize)>,
+    batches: VecDeque<KeyedBatch>,
     moves: SlotMap<MoveId, (Span, MovedRows)>,
     /// The moves that wait for a locked table. They cost the store little, so no other move waits for them to end.
     locked: Set<MoveId>,
@@ -144,7 +144,7 @@ impl Pipeline {
     }
 
     pub fn batch_bytes(&self) -> usize {
-        self.batches.iter().map(|(_, bytes)| bytes).sum()
+        self.batches.iter().map(KeyedBatch::bytes).sum()
     }
 
     pub fn move_bytes(&self) -> usize {
@@ -162,7 +162,7 @@ impl Pipeline {
         shared: &Shared,
         worker: &mut Worker,
         live: &mut Live,
-        batch: &Arc<Batch>,
+        batch: &KeyedBatch,
         (changes, views): (Vec<Arc<Candidate>>, Vec<ViewKey>),
     ) {
         let span = Span { after: batch.from.frontier(), through: batch.to.frontier() };
@@ -191,7 +191,7 @@ impl Pipeline {
             self.locate(shared, worker, live, &mut Budget::unlimited());
         }
         if !self.unlocated.is_empty() && shared.plans.get(self.plan).sifts_through_views() {
-            self.batches.push_back((batch.clone(), batch.bytes()));
+            self.batches.push_back(batch.clone());
         }
     }
 
@@ -261,8 +261,8 @@ impl Pipeline {
             self.start_moves(shared, worker, live, &first, budget);
             live.lift(worker, self.plan, &first.views, first.span.after);
             let is_needed =
-                |batch: &Batch| !self.unlocated.is_empty() && batch.to.position > first.span.through;
-            while self.batches.pop_front_if(|(batch, _)| !is_needed(batch)).is_some() {}
+                |batch: &KeyedBatch| !self.unlocated.is_empty() && batch.to.position > first.span.through;
+            while self.batches.pop_front_if(|batch| !is_needed(batch)).is_some() {}
         }
     }
 
@@ -344,13 +344,12 @@ impl Pipeline {
             next.hold_back((live, self.plan), reach.changed_in(&shared.views, next.span));
         }
         first.hold_back((live, self.plan), reach.changed_in(&shared.views, first.span));
-        let transactions = self.batches.iter().flat_map(|(batch, _)| &batch.transactions);
-        let transactions = transactions.filter(|transaction| first.span.contains(transaction.position));
-        let (of, changes): (Vec<_>, Vec<_>) =
-            transactions.flat_map(|it| it.changes.iter().map(move |change| (it, change))).unzip();
-        let sifted = shared.plans.sift_for(&shared.views, self.plan, &changes).into_iter();
+        let sifted = self.batches.iter().flat_map(|batch| {
+            shared.plans.sift_for(&shared.views, self.plan, batch).into_iter().map(|it| batch.change(it))
+        });
         let router = shared.router(self.plan);
-        let sifted = sifted.flat_map(|at| router.candidates(of[at], changes[at], &mut Made::default()));
+        let sifted = (sifted.filter(|(of, _)| first.span.contains(of.position)))
+            .flat_map(|(of, change)| router.candidates(of, change, &mut Made::default()));
         // A spread may have more groups now.
         let known =
             Set::from_iter(first.changes.iter().filter(|it| it.spread.is_none()).map(|it| it.order()));

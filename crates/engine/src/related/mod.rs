@@ -32,7 +32,7 @@ mod watches;
 
 use std::collections::BTreeMap;
 
-use sv_model::{Batch, Group, Position, Priority, planted};
+use sv_model::{Group, KeyedBatch, Position, Priority, planted};
 use sv_query::Plan;
 
 use self::follower::{Common, Follower, Wait};
@@ -193,7 +193,7 @@ impl Followers {
         &mut self,
         shared: &Shared,
         (worker, live): (&mut Worker, &Live),
-        (batch, span): (&Batch, Span),
+        (batch, span): (&KeyedBatch, Span),
         changed: &[ViewId],
     ) {
         let (mut concerned, watchers) = (self.tell_private(shared, batch), &self.common.parties);
@@ -247,12 +247,12 @@ impl Followers {
     }
 
     /// No view follows the log for a private follower's groups. Returns the followers that the batch concerns.
-    fn tell_private(&mut self, shared: &Shared, batch: &Batch) -> Vec<RequestId> {
+    fn tell_private(&mut self, shared: &Shared, batch: &KeyedBatch) -> Vec<RequestId> {
         let plans = self.private.keys().filter_map(|id| shared.plans.find(*id));
         let selects = plans.flat_map(|it| &it.plan.relations).map(|it| &it.plan.selects[Plan::OUTER]);
         let indexes = selects.map(|it| (it.paths[0].index.arrangement, (it.table, &it.paths[0].index.by)));
         let (indexes, mut concerned) = (BTreeMap::from_iter(indexes), Set::default());
-        for transaction in batch.transactions.iter().take_while(|_| !indexes.is_empty()) {
+        for transaction in batch.transactions().take_while(|_| !indexes.is_empty()) {
             let (mut tables, mut groups) = (Set::default(), Set::default());
             for change in &transaction.changes {
                 tables.insert(change.table);

@@ -23,7 +23,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use slotmap::SlotMap;
-use sv_model::{Batch, Group, Key, KeySpec, Position, Row, Slot, TableId, Xid, planted};
+use sv_model::{Group, Key, KeySpec, KeyedBatch, Position, Row, Slot, TableId, Transaction, Xid, planted};
 use sv_query::{Plan, SelectId, TimeRange};
 
 use self::family::{Family, FamilyName};
@@ -244,29 +244,21 @@ impl Views {
     }
 
     /// Applies the next batch of the log, and returns the views that it changed.
-    pub fn apply(&mut self, batch: &Batch) -> Vec<ViewId> {
+    pub fn apply(&mut self, batch: &KeyedBatch) -> Vec<ViewId> {
         let mut changed = Vec::new();
-        for transaction in &batch.transactions {
-            let (position, xid) = (transaction.position, transaction.xid);
-            for change in &transaction.changes {
-                for &family in self.by_table.get(&change.table).into_iter().flatten() {
-                    let family = &mut self.families[family];
-                    let mut has_view = false;
-                    change
-                        .each_key(&family.path().index.by, |key| has_view |= family.views.contains_key(key));
-                    if !has_view {
-                        continue;
-                    }
+        for table in batch.tables() {
+            for &family in self.by_table.get(&table).into_iter().flatten() {
+                let family = &mut self.families[family];
+                let has_view = |key: &[u8]| family.views.contains_key(key);
+                for number in batch.changes_with(table, &family.path().index.by, has_view) {
+                    let (&Transaction { position, xid, .. }, change) = batch.change(number);
                     // A row can be in thousands of views, so it is read once for all of them.
-                    let mut sides = None;
+                    let read = |row: &Row| Some((family.support_of(row)?, family.path().index.by.keys(row)));
+                    let sides = [&change.old, &change.new].map(|row| read(row.as_ref()?));
                     for key in change.keys(&family.path().index.by) {
                         let Some(&id) = family.views.get(&key) else { continue };
                         let view = &mut self.views[id];
                         self.value_bytes -= view.bytes;
-                        let read =
-                            |row: &Row| Some((family.support_of(row)?, family.path().index.by.keys(row)));
-                        let sides = sides
-                            .get_or_insert_with(|| [&change.old, &change.new].map(|row| read(row.as_ref()?)));
                         let supports = sides.each_ref().map(|side| {
                             let (support, keys) = side.as_ref()?;
                             keys.binary_search(&key).is_ok().then(|| support.clone())

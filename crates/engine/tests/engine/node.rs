@@ -92,7 +92,7 @@ impl Node {
             let rest = self.log.pop_front().and_then(|next| append(&mut batch, next));
             rest.into_iter().for_each(|rest| self.log.push_front(rest));
         }
-        self.step(Input::Batch(Arc::new(batch)));
+        self.step(Input::Batch(Arc::new(batch).into()));
     }
 
     pub fn follow_all(&mut self) {

@@ -12,7 +12,7 @@ use sv_fixtures::{ordered, sample};
 use sv_limits::{Account, Scheduler};
 use sv_model::value::{Collator, TextOrder, Ty};
 use sv_model::*;
-use sv_ports::{LogEvent, Read, Store, StoreError};
+use sv_ports::{Read, Store, StoreError};
 use sv_rows::{Config, RowCache};
 
 pub const TABLE: TableId = TableId(1);
@@ -312,7 +312,7 @@ impl World {
 
     fn start(&self) {
         let (epoch, position, catalog) = (self.history.epoch, self.mark.position, self.catalog.clone());
-        self.cache.hear(&LogEvent::Start(Checkpoint { epoch, position, catalog }));
+        self.cache.start(&Checkpoint { epoch, position, catalog });
     }
 
     /// The cache misses all that it has not heard, as when it has fallen behind the log's retention.
@@ -405,7 +405,7 @@ impl World {
     }
 
     /// The next batch, which has at most so many changes.
-    pub fn cut(&mut self, mut changes: usize) -> LogEvent {
+    pub fn cut(&mut self, mut changes: usize) -> KeyedBatch {
         let (from, mut transactions) = (self.mark, Vec::new());
         while let Some(next) = self.unheard.first_mut().filter(|_| changes > 0) {
             if next.changes.len() > changes {
@@ -421,12 +421,12 @@ impl World {
             (changes, self.mark) = (changes - next.changes.len(), Mark::whole(next.position));
             transactions.push(self.unheard.remove(0));
         }
-        LogEvent::Batch(Arc::new(Batch { epoch: self.history.epoch, from, to: self.mark, transactions }))
+        Arc::new(Batch { epoch: self.history.epoch, from, to: self.mark, transactions }).into()
     }
 
     pub fn deliver(&mut self, changes: usize) {
         let batch = self.cut(changes);
-        self.cache.hear(&batch);
+        self.cache.follow(&batch);
     }
 
     /// Lets the time pass, with heartbeats. The clock must be paused.

@@ -81,7 +81,7 @@ impl Workers {
             ingest = Arc::new(Elsewhere(ingest, main.clone()));
         }
         let rows = config.row_cache(store.clone());
-        let events = rows.clone().hearing(log.follow(None));
+        let events = log.follow(None);
         let all = (0..config.workers).map(|_| OnceLock::new()).collect();
         let mut placement = Placement::new(config.worker_queries, config.max_subscriptions);
         placement.measure(0, Load::default());
@@ -90,7 +90,7 @@ impl Workers {
             (SharedLog::new(common.clone()), Mutex::new(placement), Mutex::default());
         let workers = Arc::new(Workers { log: log.clone(), common, rows, main, all, placement, tasks });
         workers.run(workers.new_node(0), log.read_from_first());
-        workers.tasks.lock().spawn(log.fill(events));
+        workers.tasks.lock().spawn(log.fill(events, workers.rows.clone()));
         workers.tasks.lock().spawn(Workers::watch(Arc::downgrade(&workers)));
         workers
     }
