@@ -2,7 +2,7 @@
 //!
 //! A batch wakes every process of a cluster, however little it holds. So batches are kept a short time apart, which a lone
 //! commit never waits for. That time grows with the load, and steeply near the most that a walsender can carry, since CPU
-//! then matters more than latency. `journal/waits.md` has the measurements.
+//! then matters more than latency. `journal/waits.md` and `journal/following-the-log.md` have the measurements.
 
 use std::time::Duration;
 
@@ -12,8 +12,9 @@ use crate::Pace;
 
 /// The least time between batches, on average.
 const SHORTEST: Duration = Duration::from_micros(800);
-/// The pause for each commit a second. It is 4 ms at 25,000.
-const FOR_EACH_COMMIT: Duration = Duration::from_nanos(160);
+/// The pause for each commit a second, until it is the usual one. A batch costs as much as a hundred commits.
+const FOR_EACH_COMMIT: Duration = Duration::from_nanos(800);
+const USUAL: Duration = Duration::from_millis(4);
 /// The pause grows to its limit between these two rates, in commits a second.
 const BUSY_RATE: f64 = 30_000.0;
 const FULL_RATE: f64 = 50_000.0;
@@ -25,8 +26,7 @@ impl Pace {
             let share = (rate - BUSY_RATE) / (FULL_RATE - BUSY_RATE);
             longest
                 .mul_f64(share.clamp(0.0, 1.0))
-                .max(FOR_EACH_COMMIT.mul_f64(rate))
-                .max(SHORTEST)
+                .max(FOR_EACH_COMMIT.mul_f64(rate).clamp(SHORTEST, USUAL))
                 .min(longest)
         })
     }
@@ -57,7 +57,9 @@ mod tests {
     #[test]
     fn batches_are_bounded_at_any_load_and_long_only_at_full_load() {
         assert_eq!(run(1_000), (1_000, false));
-        for (rate, expected) in [(3_000, 1_250), (25_000, 250), (40_000, 60), (50_000, 40), (100_000, 40)] {
+        for (rate, expected) in
+            [(2_500, 500), (6_250, 250), (25_000, 250), (40_000, 60), (50_000, 40), (100_000, 40)]
+        {
             let (batches, _) = run(rate);
             assert!(
                 batches.abs_diff(expected) <= expected / 8,
