@@ -56,7 +56,7 @@ pub struct Config {
     pub tuning: Tuning,
     /// The most workers that the node may have.
     pub workers: usize,
-    /// Another worker is started once each of `n` has `n` times this many queries, with those that it stands by for, or has long
+    /// Another worker is started once each of `n` has `n`² times this many queries, with those that it stands by for, or has long
     /// been busy for half of its time.
     pub worker_queries: usize,
     /// Whether each worker has a thread. By default all are tasks of the caller's runtime, which a test with a paused clock
@@ -90,7 +90,7 @@ impl Default for Config {
             silence: Duration::from_secs(6),
             tuning,
             workers: 1,
-            worker_queries: 4000,
+            worker_queries: 3000,
             has_threads: false,
         }
     }

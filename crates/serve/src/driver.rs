@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::stream::{BoxStream, Peekable};
 use futures::{FutureExt, StreamExt};
+use rustix::time::{ClockId, clock_gettime};
 use sv_engine::{Input, Part, ReadFailure, TICK};
 use sv_model::KeyedBatch;
 use tokio::task::yield_now;
@@ -189,6 +190,9 @@ impl Driver {
         self.fetches.start(&mut node.state.write().engine);
         if self.intake.is_held() {
             node.hearing.excuse();
+        }
+        if node.config.has_threads {
+            *node.cpu_time.lock() = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
         }
         self.worked_for = Duration::ZERO;
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use sv_engine::{TICK, Usage};
@@ -35,6 +36,8 @@ pub(crate) struct Node {
     pub has_ended_scans: AtomicBool,
     /// The last measurement, and when it was made. It has a lock of its own, since it is needed while the engine's is held.
     pub lag: Mutex<(Instant, Lag)>,
+    /// The CPU time of its thread at its last tick, if it has one of its own.
+    pub cpu_time: Mutex<Duration>,
     /// Every read of rows goes through it, and then through the row cache.
     pub gateway: Arc<Gateway>,
 }
@@ -58,6 +61,7 @@ impl Node {
             requests,
             errands: Inbox::default(),
             has_ended_scans: AtomicBool::new(false),
+            cpu_time: Mutex::default(),
             lag: Mutex::new((Instant::now(), Lag::default())),
         }
     }

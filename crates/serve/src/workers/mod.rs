@@ -164,17 +164,15 @@ impl Workers {
             this.common.reports.set_gauges();
             metrics::gauge!("sharedview_accounted_bytes").set(this.common.config.account.used() as f64);
             let placement = &mut *this.placement.lock();
-            busy.resize(this.iter().count(), (Duration::ZERO, 0.0));
-            for (worker, (total, share)) in this.iter().zip(&mut busy) {
-                let now = worker.busy_time();
-                let latest = (now - std::mem::replace(total, now)).div_duration_f64(elapsed);
-                *share += (latest - *share) / TICKS_AVERAGED;
+            busy.resize(this.iter().count(), [Share::default(); 2]);
+            for (worker, [busy, running]) in this.iter().zip(&mut busy) {
                 let (node, usage) = (&worker.host.node, worker.host.node.usage());
                 let load = Load {
                     // Each narrowed query refers to the host.
                     queries: usage[Part::Subscriptions] + Arc::strong_count(&worker.host) - 1
                         + worker.arrivals.expected(),
-                    busy: *share,
+                    busy: busy.update(worker.busy_time(), elapsed),
+                    running: running.update(*node.cpu_time.lock(), elapsed),
                     view_bytes: usage[Part::Views],
                     lacks_room: node.lacked_room.lock().is_some_and(|then| then.elapsed() < SHORTAGE),
                 };
@@ -186,6 +184,21 @@ impl Workers {
                 swept = measured;
             }
         }
+    }
+}
+
+/// The part of its recent time that a thread has spent in some way.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    total: Duration,
+    average: f64,
+}
+
+impl Share {
+    fn update(&mut self, total: Duration, elapsed: Duration) -> f64 {
+        let latest = (total - std::mem::replace(&mut self.total, total)).div_duration_f64(elapsed);
+        self.average += (latest - self.average) / TICKS_AVERAGED;
+        self.average
     }
 }
 

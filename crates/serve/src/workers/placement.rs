@@ -13,6 +13,8 @@ pub(crate) type Seat = Arc<usize>;
 
 /// A worker is full once it is busy for this share of its time, whatever its queries.
 const BUSY: f64 = 0.5;
+/// It must have had a core for this much of that time. Otherwise the process lacks cores, and another worker would only add work.
+const RUNNING: f64 = 0.75;
 /// All must have been that busy for some time before another is started, since it follows the log for ever after. A wave of
 /// arrivals fills any number of workers, so the time triples with each, from the first of these to the second.
 const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)];
@@ -24,6 +26,8 @@ pub(super) struct Load {
     pub queries: usize,
     /// The share of its recent time for which its thread was at work.
     pub busy: f64,
+    /// The part of that share for which it had a core.
+    pub running: f64,
     pub view_bytes: usize,
     /// Whether it has lately refused a query because the node's views had no room.
     pub lacks_room: bool,
@@ -71,10 +75,10 @@ impl Placement {
         seat
     }
 
-    /// Each worker follows the log and keeps the large views, while a storm takes as long as one worker's share of it. So
-    /// their number grows with the square root of the queries.
+    /// Each worker follows the log and keeps the large views, while a storm or a takeover lasts as long as one worker's share
+    /// of it. So their number grows with the cube root of the queries: to 4 at 100,000, and to 9 at two million.
     fn most_queries(&self) -> usize {
-        (self.step * self.loads.len()).max(1)
+        (self.step * self.loads.len().pow(2)).max(1)
     }
 
     fn patience(&self) -> Duration {
@@ -83,7 +87,10 @@ impl Placement {
 
     /// Call it after each measurement of all the workers.
     pub fn pass(&mut self, time: Duration) {
-        let is_full = |worker: usize| self.has_most_queries(worker) || self.loads[worker].0.busy >= BUSY;
+        let is_full = |worker: usize| {
+            let Load { busy, running, .. } = self.loads[worker].0;
+            self.has_most_queries(worker) || busy >= BUSY && running >= RUNNING * busy
+        };
         self.full_for = match (0..self.loads.len()).all(is_full) {
             true => self.patience().min(self.full_for + time),
             false => self.full_for.saturating_sub(time),
@@ -139,11 +146,15 @@ mod tests {
 
     #[test]
     fn another_worker_is_started_only_when_all_are_full_of_queries_or_have_long_been_full_of_work() {
-        for (queries, busy, seconds, expected) in
-            [(199, 0.4, 99, 1), (200, 0.0, 0, 2), (1, 0.5, 5, 1), (1, 0.5, 6, 2)]
-        {
+        for (queries, [busy, running], seconds, expected) in [
+            (399, [0.4; 2], 99, 1),
+            (400, [0.0; 2], 0, 2),
+            (1, [0.5; 2], 5, 1),
+            (1, [0.5; 2], 6, 2),
+            (1, [1.0, 0.6], 99, 1),
+        ] {
             let full = Load { queries: 1000, ..Load::default() };
-            let mut placement = with_loads([full, Load { queries, busy, ..Load::default() }]);
+            let mut placement = with_loads([full, Load { queries, busy, running, ..Load::default() }]);
             placement.pass(Duration::from_secs(seconds));
             assert_eq!(*placement.place(7, || true), expected);
         }
