@@ -43,7 +43,7 @@ fn crossed_views(
             for (view, value) in
                 views.between(plan.family(path), column.slot, values).filter(|(view, _)| is_reached(view))
             {
-                let delta = Delta { position, xid, value: value.clone(), rest: None };
+                let delta = Delta::new(position, xid, value.clone(), None);
                 crossed.entry((path, view.key.clone())).or_default().push(delta);
             }
         }

@@ -269,7 +269,7 @@ impl Views {
                             view.update(id, &mut family.holders, (&support.value, &rest), |it| {
                                 it.append(Position(position.0 + u64::from(planted!("move-late"))), difference)
                             });
-                            view.deltas.push_back(Delta { position, xid, value: support.value, rest });
+                            view.deltas.push_back(Delta::new(position, xid, support.value, rest));
                             self.deltas += 1;
                             changed.push(id);
                         }
@@ -363,7 +363,7 @@ impl Views {
             view.update(id, holders, (&support.value, &rest), |versions| {
                 versions.prepend(position, difference)
             });
-            view.deltas.push_front(Delta { position, xid, value: support.value, rest });
+            view.deltas.push_front(Delta::new(position, xid, support.value, rest));
             self.deltas += 1;
         }
         view.since = span.after;

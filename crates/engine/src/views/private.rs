@@ -31,7 +31,7 @@ impl PrivateView {
         } else {
             let difference = if is_present { 1 } else { -1 };
             view.update(ViewId::default(), holders, (&value, &rest), |it| it.append(position, difference));
-            view.deltas.push_back(Delta { position, xid: Xid::default(), value, rest: rest.clone() });
+            view.deltas.push_back(Delta::new(position, Xid::default(), value, rest.clone()));
         }
         rest
     }

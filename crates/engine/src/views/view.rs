@@ -1,7 +1,7 @@
 //! One key's values, with their history: the projects of team 7.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use sv_model::{Key, Position, Row, Xid};
 
@@ -41,9 +41,15 @@ pub struct Delta {
     pub xid: Xid,
     pub value: Key,
     pub rest: Rest,
+    /// [`View::is_flip`], once that cannot change. Each client that resumes asks it of all that it has missed.
+    is_flip: OnceLock<bool>,
 }
 
 impl Delta {
+    pub fn new(position: Position, xid: Xid, value: Key, rest: Rest) -> Delta {
+        Delta { position, xid, value, rest, is_flip: OnceLock::new() }
+    }
+
     /// The most that it has added to [`View::bytes`], in a view of related rows.
     pub fn bytes(&self) -> usize {
         value_bytes(&self.value, self.rest.as_deref())
@@ -123,9 +129,15 @@ impl View {
 
     /// Whether the delta's transaction gave the value its first row of that kind, or took its last. No subscription
     /// can see the value enter or leave this view without such a delta.
-    pub fn is_flip(&self, Delta { position, value, rest, .. }: &Delta) -> bool {
-        let kind = self.values.get(value.encoded()).and_then(|supports| supports.get(rest));
-        kind.is_some_and(|(_, versions)| versions.flips(Span::of(*position)).next().is_some())
+    pub fn is_flip(&self, Delta { position, value, rest, is_flip, .. }: &Delta) -> bool {
+        let find_out = || {
+            let kind = self.values.get(value.encoded()).and_then(|supports| supports.get(rest));
+            kind.is_some_and(|(_, versions)| versions.flips(Span::of(*position)).next().is_some())
+        };
+        // The newest transaction may have more parts to come.
+        let is_settled = self.is_hydrated_at(position.before())
+            && self.deltas.back().is_some_and(|newest| newest.position > *position);
+        if is_settled { *is_flip.get_or_init(find_out) } else { find_out() }
     }
 
     /// Leaves only those kinds of row that no value has for the whole span.
