@@ -125,11 +125,11 @@ fn local_link(peer: Peer) -> (Arc<Link>, AbortOnDropHandle<()>) {
 async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Orders) {
     let mut standby = Standby::default();
     let mut first = Box::pin(standby.run(&serve, &line, &mut orders)).await;
-    match &mut first {
-        Some(Order::Open(start)) => Box::pin(take_turn(&serve, start, &line)).await,
-        Some(_) if standby.has_invited() => Box::pin(serve.arrivals().take_turn(1)).await,
-        _ => {}
-    }
+    let ticket = match (&mut first, standby.take_ticket()) {
+        (Some(Order::Open(start)), None) => Box::pin(take_turn(&serve, start, &line)).await.map(Box::new),
+        (Some(Order::Open(_)), ticket) => ticket,
+        _ => None,
+    };
     drop(standby);
     let admission = |consent| {
         let (node, primary_confirmed) = (shared.node.clone(), shared.primary_confirmed.clone());
@@ -140,7 +140,9 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
             let memory = (admission(question.settings.consent), shared.shapes.clone());
             Box::pin(answer(memory, question, &line, orders)).await
         }
-        Some(Order::Open(start)) => Session::run(admission(start.consent), start, &line, orders).await,
+        Some(Order::Open(start)) => {
+            Session::run(admission(start.consent), (start, ticket), &line, orders).await
+        }
         _ => Signal::Abort,
     };
     line.signal(last);

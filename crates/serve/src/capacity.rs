@@ -1,6 +1,6 @@
 //! How many subscriptions a node can keep on time, as it finds by failing to.
 //!
-//! Refusing first syncs stops an overload from growing, and holding the log gets a node through one that ends. Neither helps
+//! Keeping new queries waiting stops an overload from growing, and holding the log gets a node through one that ends. Neither helps
 //! a node that already has more than it can serve. It must give some up, or all would be ever later.
 
 use std::time::Duration;

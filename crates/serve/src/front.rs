@@ -14,10 +14,12 @@ use sv_ports::watch;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::arrivals::Arrivals;
 use crate::commits::Commits;
 use crate::common::Common;
 use crate::forms::Forms;
 use crate::hearing::{self, Hearing};
+use crate::lag::{Lag, PROMISED_DELAY};
 use crate::lane::Frontier;
 use crate::lens_commons::Commons;
 use crate::named_shapes::NamedShapes;
@@ -32,8 +34,6 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// While a node catches up, it asks for the source's head this often, and sooner after a failure.
 const HEAD_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(50);
-/// A change is promised within this long. A client that lacks an older one is not told that it is current.
-pub const PROMISED_DELAY: Duration = Duration::from_secs(2);
 /// The engine's SQL keeps positions as `int8`, so no node has ever given out a greater one.
 const LAST_POSITION: Position = Position(i64::MAX as u64);
 /// How many responses may be encoding a long run of rows at once.
@@ -67,6 +67,7 @@ pub(crate) struct Front {
     pub channels: AtomicU64,
     /// Shares the time that narrowed queries take outside the engine.
     pub scheduler: Arc<Scheduler>,
+    pub arrivals: Arrivals,
     encoders: Arc<Semaphore>,
 }
 
@@ -100,6 +101,7 @@ impl Front {
             has_arrival: AtomicBool::new(false),
             lacked_room: Mutex::default(),
             named_shapes: NamedShapes::default(),
+            arrivals: Arrivals::new(1),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
         }
     }
@@ -140,21 +142,22 @@ impl Front {
         self.progress.send_replace(Some((epoch, mark)));
     }
 
-    /// `keeps_up` is false while the node is too busy to serve its clients in time. `log_lag` is how long it has known of
-    /// a later position than its frontier.
-    pub fn tick(&self, keeps_up: bool, log_lag: Duration) {
+    pub fn tick(&self, lag: &Lag) {
+        self.arrivals.note_lag(lag.of_node());
         self.lenses.forget_copies();
         self.at_ticks[1].set(self.at_ticks[0].get());
         self.at_ticks[0].set(self.frontier());
         if self.epoch().is_some() {
             let mut commits = self.commits.lock();
             commits.tick(self.frontier());
-            self.due.set(match PROMISED_DELAY.checked_sub(log_lag) {
+            self.due.set(match PROMISED_DELAY.checked_sub(lag.log) {
                 Some(age) => (commits.timeline.position_ago(age, Position::default()))
                     .unwrap_or(self.due.get().min(self.frontier())),
                 None => Position(u64::MAX),
             });
         }
+        // A client that the node keeps waiting has not been away, and must not refetch for that.
+        let keeps_up = lag.overload().is_none() && self.arrivals.longest_wait() < PROMISED_DELAY;
         if keeps_up && self.hearing.hears().is_ok() {
             self.recent.tick(self.frontier());
         } else {

@@ -11,19 +11,14 @@ use sv_engine::{SubscriptionId, TICK};
 use sv_model::{Position, TableName};
 use tokio::time::Instant;
 
-use crate::refusal::Refusal;
-
-/// A first sync is refused so while the node is late. A channel's new query waits instead.
-pub const TOO_BUSY: Refusal = Refusal::Unavailable("this node is too busy to begin another query");
-
+/// A change is promised within this long. A client that lacks an older one is not told that it is current.
+pub const PROMISED_DELAY: Duration = Duration::from_secs(2);
 /// A node that is this far behind is overloaded, and a subscription is stalled.
 const LIMIT: Duration = Duration::from_secs(5);
 /// A node that is this far behind puts live changes before all other work.
 const LATE: Duration = Duration::from_secs(1);
 /// So few late subscriptions are cheap to catch up, even if they are all that the node has.
 const FEW: usize = 16;
-/// A node begins to refuse new queries at the first lag, and refuses them all at the second.
-const SHEDDING: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)];
 /// Each tick looks at this many subscriptions, or at more if a sweep of them all would take over so many ticks.
 const SAMPLE: usize = 256;
 const TICKS_PER_SWEEP: usize = 30;
@@ -120,12 +115,6 @@ impl Lag {
             Some(Overload::LogUnread(_)) => 1.0,
             None => 0.0,
         }
-    }
-
-    /// The share of new queries that the node refuses, from zero to one.
-    pub(crate) fn shed_share(&self) -> f64 {
-        let [first, all] = SHEDDING;
-        self.of_node().saturating_sub(first).div_duration_f64(all - first).min(1.0)
     }
 
     /// The lag of two workers together. Each has sampled its own subscriptions, and they have about as many.

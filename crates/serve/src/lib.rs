@@ -18,6 +18,7 @@
 //! better off on another node. A [`Channel`] merges the feeds of one client's shapes.
 
 mod admission;
+mod arrivals;
 mod asked;
 mod capacity;
 mod channel;
@@ -74,14 +75,14 @@ mod witnesses;
 mod workers;
 
 pub use admission::{FirstSync, Handle, Receipt, Received, Rejection, Resumption, Seal, admit};
+pub use arrivals::{Arrivals, Expected, Need, Ticket};
 pub use asked::Asked;
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;
 pub use feed::Feed;
-pub use front::PROMISED_DELAY;
 pub use kept_shape::KeptShape;
-pub use lag::{Lag, Overload, Stall, TOO_BUSY};
+pub use lag::{Lag, Overload, PROMISED_DELAY, Stall};
 pub use named_shapes::{ShapesJudge, WITHDRAWN};
 pub use narrowing::explain_narrowing;
 pub use path_change::PathChange;
@@ -94,4 +95,3 @@ pub use snapshot::Snapshot;
 pub use subscription::Subscription;
 pub use sv_engine::{Candidate, Encoding, Event, Identity, LATEST, Operation, Pace, Relation, Tuning};
 pub use tail::Chunk;
-pub use workers::{Arrivals, Expected, Invitation};

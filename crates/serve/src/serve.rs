@@ -10,6 +10,7 @@ use sv_query::{Digest, Shape};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
+use crate::arrivals::Arrivals;
 use crate::client::Client;
 use crate::config::Config;
 use crate::front::{Front, PATIENCE};
@@ -22,7 +23,7 @@ use crate::refusal::Refusal;
 use crate::registry::Paths;
 use crate::shared::Shared;
 use crate::subscription::Subscription;
-use crate::workers::{Arrivals, Seat, Worker, Workers};
+use crate::workers::{Seat, Worker, Workers};
 
 #[derive(Clone, Debug)]
 pub struct Status {
@@ -91,7 +92,7 @@ impl Serve {
     }
 
     pub fn arrivals(&self) -> &Arrivals {
-        &self.own().arrivals
+        &self.front.arrivals
     }
 
     /// This worker's number, from zero.
@@ -128,9 +129,9 @@ impl Serve {
         (100.0 * self.workers.load()) as u8
     }
 
-    /// How long a client that arrives now waits for its turn, on the worst of the node's workers.
+    /// [`Arrivals::longest_wait`], on the worst of the node's workers.
     pub fn queue_time(&self) -> std::time::Duration {
-        self.workers.iter().map(|worker| worker.arrivals.queue_time()).max().unwrap_or_default()
+        self.fronts().map(|front| front.arrivals.longest_wait()).max().unwrap_or_default()
     }
 
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,

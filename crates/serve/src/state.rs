@@ -88,9 +88,6 @@ pub(crate) struct State {
     work_done: metrics::Counter,
     work_counted: u64,
     events_delivered: u64,
-    /// The share of new queries to refuse, and how much of a refusal is owed.
-    pub shed_share: f64,
-    shed_owed: f64,
     capacity: Capacity,
     /// Whether the node as a whole was late at the last tick.
     pub is_late: bool,
@@ -134,8 +131,6 @@ impl State {
             work_done: metrics::counter!("sharedview_engine_work_total"),
             work_counted: 0,
             events_delivered: 0,
-            shed_share: 0.0,
-            shed_owed: 0.0,
             capacity: Capacity::default(),
             is_late: false,
             others: Usage::default(),

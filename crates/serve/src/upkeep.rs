@@ -54,8 +54,7 @@ impl Upkeep {
         state.step(Input::Tick);
         state.publish();
         self.renew(state, now);
-        state.shed_share = lag.shed_share();
-        node.tick(lag.overload().is_none(), lag.log);
+        node.tick(lag);
         state.delays.report(now);
         state.scans.report();
         state.plan_times.report(&node.named_shapes, now);

@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::{StatusCode, Uri};
+use sv_serve::Arrivals;
+use tokio::runtime::Handle;
 
 use super::parameters::{NO_SUBSETS, Parameters};
 use super::rules::{Access, Opened, Permit};
@@ -21,6 +23,8 @@ pub struct Gate {
     pub config: Config,
     pub access: Access,
     pub client_names: ClientNames,
+    /// Handshakes and the opening frames of channels wait here for the threads that have the sockets.
+    pub arrivals: Arrivals,
 }
 
 /// A shape that a caller may have. It has no permit if the caller has the secret.
@@ -28,7 +32,12 @@ pub type Authorized = (Warrant, Option<Permit>);
 
 impl Gate {
     pub fn new(config: Config, access: Access) -> Arc<Gate> {
-        Arc::new(Gate { config, access, client_names: ClientNames::default() })
+        Arc::new(Gate {
+            config,
+            access,
+            client_names: ClientNames::default(),
+            arrivals: Arrivals::new(Handle::try_current().map_or(1, |it| it.metrics().num_workers())),
+        })
     }
 
     pub fn check_path(&self, path: &str) -> Result<(), Problem> {

@@ -18,9 +18,9 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use hyper::StatusCode;
 use sv_model::Witness;
-use sv_serve::ShapeId;
+use sv_serve::{Need, ShapeId};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry};
 use super::record::Record;
@@ -291,6 +291,18 @@ impl Reception {
                     Wake::Timer => {
                         self.outbox.push(NodeFrame::heartbeat());
                         Ok(())
+                    }
+                    Wake::Client(Ok(received)) if !self.is_open && self.record.is_empty() => {
+                        let arrivals = self.gate.arrivals.clone();
+                        let mut turn = Box::pin(arrivals.enter(Need::Resume, 1));
+                        // A client that gave up would only come back with another handshake.
+                        let ticket = loop {
+                            match Box::pin(timeout(self.record.heartbeat / 2, &mut turn)).await {
+                                Ok(ticket) => break Box::new(ticket),
+                                Err(_) => yield self.record.encode(&[NodeFrame::heartbeat()]).unwrap_or_default(),
+                            }
+                        };
+                        Box::pin(ticket.begin(Box::pin(self.receive(received)))).await
                     }
                     Wake::Client(Ok(received)) => Box::pin(self.receive(received)).await,
                     Wake::Client(Err(close)) => Err(close),

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use sv_model::{Position, planted};
 use sv_serve::{
     Changes, Channel, ChannelShape, Checkpoint, Event, Handle, KeptShape, Received, Refusal, Resumption,
-    ShapeId, Update,
+    ShapeId, Ticket, Update,
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -22,6 +22,7 @@ use super::encoding::encode;
 use super::first_page::{FirstPage, MOST_OPENING, use_http};
 use super::frames::{NodeFrame, into_writes};
 use super::member::{LastCheckpoint, Member};
+use super::queueing::under;
 use crate::access::warrant::Warrant;
 use crate::admission::Admission;
 use crate::link::line::Line;
@@ -42,6 +43,8 @@ pub struct Session {
     /// The longest that it is silent.
     heartbeat: Duration,
     channel: Channel<Member>,
+    /// The channel works only in its steps until the client is current.
+    ticket: Option<Box<Ticket>>,
     /// Where the client was on an earlier connection or worker, until this one has had a checkpoint.
     last_checkpoint: Option<Arc<LastCheckpoint>>,
     /// When the first of the shapes' tokens expires.
@@ -128,7 +131,7 @@ impl Session {
     /// Runs the channel to its end.
     pub fn run(
         admission: Arc<Admission>,
-        start: Box<ChannelStart>,
+        (start, ticket): (Box<ChannelStart>, Option<Box<Ticket>>),
         line: &Line,
         orders: Orders,
     ) -> BoxFuture<'static, Signal> {
@@ -153,6 +156,7 @@ impl Session {
             admission,
             heartbeat,
             channel,
+            ticket,
             last_checkpoint: cursor_handle.map(|handle| LastCheckpoint::new(cursor, handle)),
             deadline: None,
             last_call: None,
@@ -386,7 +390,7 @@ impl Session {
                 biased;
                 () = &mut timer, if !owes_heartbeat => Wake::Timer,
                 Some(order) = orders.next() => Wake::Order(order),
-                update = self.channel.next() => Wake::Channel(update),
+                update = under(&mut self.ticket, self.channel.next()) => Wake::Channel(update),
                 () = std::future::ready(()), if owes_heartbeat => Wake::Nothing,
             };
             let now = Instant::now();
@@ -411,6 +415,7 @@ impl Session {
                 }
                 Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => {
                     has_sent_changes = !changes.is_empty();
+                    self.ticket.take_if(|_| checkpoint.as_ref().is_some_and(|it| !it.is_behind));
                     self.send_changes(&changes, checkpoint).await;
                 }
             }

@@ -1,18 +1,22 @@
 //! A worker's part in a request of Electric's protocol: it makes the response, and writes it to the link.
 
 use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 use hyper::header::{HeaderValue, RETRY_AFTER};
-use tokio::time::Instant;
+use sv_serve::{Need, Serve, Ticket};
+use tokio::time::{Instant, timeout};
 
 use super::request::Mode;
 use super::shapes::{Shapes, ShapesMemory};
 use crate::access::warrant::Grant;
 use crate::admission::Admission;
+use crate::channel::queueing::{OPENING_PLACES, under};
 use crate::link::line::Line;
 use crate::link::messages::{Head, Mark, Signal, Standing, Write};
 use crate::link::orders::{Order, Question};
@@ -21,11 +25,14 @@ use crate::stream::framer::PIECE_BYTES;
 use crate::stream::offset::Offset;
 use crate::transport::body::Body;
 use crate::transport::drain::Drain;
+use crate::transport::problem::Problem;
 use crate::transport::request_log::{self, Subject};
 use crate::transport::response::Response;
 
 /// A longer body or piece is written in parts, so that the side with the socket never holds much of it.
 const WRITE_BYTES: usize = 2 * PIECE_BYTES;
+/// Our client gives a request twice this long.
+const QUEUE_TIME: Duration = Duration::from_secs(5);
 
 /// Returns how the response has ended.
 pub async fn answer(
@@ -65,14 +72,18 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
     continuation.holder =
         warrant.holder.map(|holder| shapes.admission.recalling(holder, continuation.handle));
     let (shape, continuation) = (&warrant.shape, &*continuation);
-    let mut response =
-        match shapes.serve.replanning(|| shapes.answer(shape, continuation, grant.as_ref())).await {
-            Ok(reply) => reply.into_response(shape, continuation, preferences, settings.cache_max_age),
-            Err(problem) => {
-                request_log::refused(Subject::Shape(shape), &problem);
-                problem.into_response()
-            }
-        };
+    let answer = || shapes.answer(shape, continuation, grant.as_ref());
+    let answered = match take_turn(&shapes.serve, &continuation.offset).await {
+        Ok(mut ticket) => under(&mut ticket, pin!(shapes.serve.replanning(answer))).await,
+        Err(problem) => Err(problem),
+    };
+    let mut response = match answered {
+        Ok(reply) => reply.into_response(shape, continuation, preferences, settings.cache_max_age),
+        Err(problem) => {
+            request_log::refused(Subject::Shape(shape), &problem);
+            problem.into_response()
+        }
+    };
     // A deploy may end a refusal that comes before any row is read, and asking again costs little.
     if response.status() == StatusCode::BAD_REQUEST
         && continuation.offset == Offset::Start
@@ -84,6 +95,18 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
         request_log::answered(shape, began.elapsed());
     }
     (response, grant)
+}
+
+/// A first sync waits for its turn. It cannot be sent heartbeats, so after a while it is refused, before any work is done.
+async fn take_turn(serve: &Serve, offset: &Offset) -> Result<Option<Box<Ticket>>, Problem> {
+    if *offset != Offset::Start {
+        return Ok(None);
+    }
+    let turn = Box::pin(timeout(QUEUE_TIME, serve.arrivals().enter(Need::Opening, OPENING_PLACES))).await;
+    turn.map(|ticket| Some(Box::new(ticket))).map_err(|_| {
+        metrics::counter!("sharedview_queries_shed_total").increment(1);
+        Problem::Unavailable("this node is too busy to begin another query")
+    })
 }
 
 async fn send(response: Response, line: &Line) -> Signal {

@@ -6,14 +6,13 @@
 
 use std::convert::Infallible;
 use std::future::pending;
-use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::select_all;
 use sv_model::Position;
-use sv_serve::{Expected, Invitation, KeptShape, Refusal, Serve, Subscription};
-use tokio::time::{Instant, sleep, timeout};
+use sv_serve::{Expected, KeptShape, Need, Refusal, Serve, Subscription, Ticket};
+use tokio::time::{Instant, sleep};
 
 use super::line::Line;
 use super::messages::{Key, Signal};
@@ -24,8 +23,6 @@ use super::peer::Orders;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
 /// An attempt can load large views before it fails, so the pause between attempts doubles this often.
 const MOST_DOUBLINGS: u32 = 6;
-/// An invitation keeps others waiting for at most this long, since an edge can be slow and a table can be locked.
-const INVITATION_TIME: Duration = Duration::from_millis(500);
 /// Making a subscription live is about as much work as admitting this many queries.
 const HYDRATION_COST: usize = 8;
 
@@ -34,7 +31,8 @@ pub struct Standby {
     shapes: Vec<Kept>,
     _expected: Option<Expected>,
     offer: Option<Offer>,
-    invitation: Option<Invitation>,
+    /// It is set once it has asked for the queries.
+    ticket: Option<Box<Ticket>>,
 }
 
 struct Kept {
@@ -68,22 +66,22 @@ impl Standby {
                 // The client has asked for something. That is in its record, and so will be in the order to begin.
                 _ => self.offer.take().into_iter().for_each(|_| line.signal(Signal::Ready)),
             }
-            self.invitation = None;
+            self.ticket = None;
         }
     }
 
-    pub fn has_invited(&self) -> bool {
-        self.invitation.is_some()
+    pub fn take_ticket(&mut self) -> Option<Box<Ticket>> {
+        self.ticket.take()
     }
 
     /// It begins again after each order.
     async fn stand_by(&mut self, serve: &Serve, line: &Line) -> Infallible {
         if let Some(offer) = self.offer {
-            self.invitation = Some(Box::pin(self.accept(serve, offer)).await);
+            self.ticket = Some(Box::pin(self.accept(serve, offer)).await.into());
             self.offer = None;
             line.signal(Signal::Ready);
-            sleep(INVITATION_TIME).await;
-            self.invitation = None;
+            sleep(REVIEW_INTERVAL).await;
+            self.ticket = None;
         }
         loop {
             self.keep_live(serve).await;
@@ -91,16 +89,16 @@ impl Standby {
         }
     }
 
-    async fn accept(&mut self, serve: &Serve, Offer { queries, stuck_at }: Offer) -> Invitation {
+    async fn accept(&mut self, serve: &Serve, Offer { queries, stuck_at }: Offer) -> Ticket {
         if stuck_at.is_none() {
             self.keep_live(serve).await;
         }
         tokio::select! {
             biased;
             () = self.pass(stuck_at) => {}
-            invitation = serve.arrivals().invite_when_idle(queries) => return invitation,
+            ticket = serve.arrivals().enter(Need::Nothing, queries) => return ticket,
         }
-        serve.arrivals().invite(queries).await
+        serve.arrivals().enter(Need::Takeover, queries).await
     }
 
     /// Returns once a client that is stuck at the position may lack a change. That decides only how soon it is served.
@@ -128,15 +126,9 @@ impl Standby {
 }
 
 async fn make_live(serve: &Serve, shape: &KeptShape) -> Result<Subscription, Refusal> {
-    let invitation = serve.arrivals().invite_when_idle(HYDRATION_COST).await;
-    let mut live = pin!(async {
+    let live = async {
         let subscription = serve.subscribe(&shape.shape()).await?;
         subscription.hydrate().await.map(|()| subscription)
-    });
-    let outcome = timeout(INVITATION_TIME, &mut live).await;
-    drop(invitation);
-    match outcome {
-        Ok(outcome) => outcome,
-        Err(_) => live.await,
-    }
+    };
+    serve.arrivals().enter(Need::Nothing, HYDRATION_COST).await.run(live).await
 }

@@ -38,6 +38,8 @@ pub struct Callers {
     permits: Arc<Semaphore>,
     max_anonymous_bytes: usize,
     anonymous: Mutex<Anonymous>,
+    /// How many of those have yet to be given their handshake, and so take almost no memory.
+    outside: AtomicUsize,
     pub drains: Mutex<DrainGroups>,
 }
 
@@ -81,6 +83,7 @@ impl Callers {
             permits,
             max_anonymous_bytes,
             anonymous: Mutex::default(),
+            outside: AtomicUsize::new(0),
             drains: Mutex::default(),
         })
     }
@@ -106,7 +109,8 @@ impl Callers {
 
     /// Whether the connections that have yet to authenticate, if they are real clients, will need half of their memory.
     pub fn is_crowded(&self) -> bool {
-        self.anonymous.lock().entries.len() * NEWCOMER_BYTES > self.max_anonymous_bytes / 2
+        let inside = self.anonymous.lock().entries.len().saturating_sub(self.outside.load(Relaxed));
+        inside * NEWCOMER_BYTES > self.max_anonymous_bytes / 2
     }
 
     /// Closes the oldest anonymous connection, unless it was accepted within `grace`.
@@ -150,6 +154,13 @@ pub struct Caller {
 impl Caller {
     pub fn is_anonymous(&self) -> bool {
         self.permits.get().is_none()
+    }
+
+    /// Until the result is dropped, the connection does not make the node [crowded](Callers::is_crowded). It would otherwise
+    /// keep newer ones in the kernel's backlog, which is in order, until their clients had given up.
+    pub fn wait_outside(&self) -> Outside<'_> {
+        self.callers.outside.fetch_add(1, Relaxed);
+        Outside(&self.callers.outside)
     }
 
     /// An anonymous caller of its own for one request on this connection, which may hold memory before it has shown
@@ -260,6 +271,14 @@ impl Drop for Caller {
         if self.is_anonymous() {
             self.callers.anonymous.lock().remove(self.id);
         }
+    }
+}
+
+pub struct Outside<'a>(&'a AtomicUsize);
+
+impl Drop for Outside<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
     }
 }
 

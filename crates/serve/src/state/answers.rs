@@ -10,7 +10,6 @@ use sv_ports::StoreError;
 use tokio::time::Instant;
 
 use super::{State, WRITE_COST};
-use crate::lag::TOO_BUSY;
 use crate::refusal::Refusal;
 use crate::requests::{CaughtUp, PageWanted, Reply, Request, SyncPage};
 use crate::shared::Shared;
@@ -76,9 +75,6 @@ impl State {
             Request::NewPayer => return self.note_payer(&shared),
             Request::FirstSync(wanted, reply) => {
                 let PageWanted { tab, user, at, after } = *wanted;
-                if after.is_none() {
-                    is_allowed = is_allowed.and_then(|()| self.admit_query());
-                }
                 self.step(Input::ForUser(subscription, user));
                 (Asker::FirstSync(reply), tab, Input::FirstSync { request, subscription, at, after })
             }
@@ -123,17 +119,6 @@ impl State {
         self.requests.insert(request, (shared, asker));
         self.tabs.extend(tab.map(|tab| ((subscription, request), tab)));
         self.step(input);
-    }
-
-    /// A node that is late refuses an evenly spread share of the first syncs that have yet to begin.
-    fn admit_query(&mut self) -> Result<(), Refusal> {
-        self.shed_owed += self.shed_share;
-        if self.shed_owed < 1.0 {
-            return Ok(());
-        }
-        self.shed_owed -= 1.0;
-        metrics::counter!("sharedview_queries_shed_total").increment(1);
-        Err(TOO_BUSY)
     }
 
     /// Most subscriptions that are asked about wait only for their lane.

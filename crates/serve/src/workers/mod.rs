@@ -3,7 +3,6 @@
 //! They share [the log](crate::shared_log), the row cache, and [what does not depend on a position](crate::common). Each has
 //! its own views and follows every commit, so a node starts with one, and adds another only when those that it has are full.
 
-mod arrivals;
 mod elsewhere;
 mod placement;
 mod rounds;
@@ -22,7 +21,6 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-pub use self::arrivals::{Arrivals, Expected, Invitation};
 use self::elsewhere::Elsewhere;
 pub(crate) use self::placement::Seat;
 use self::placement::{Load, Placement};
@@ -46,7 +44,6 @@ const SHORTAGE: Duration = Duration::from_secs(300);
 pub(crate) struct Worker {
     pub host: Arc<Host>,
     pub snapshots: Arc<SourceSnapshots>,
-    pub arrivals: Arrivals,
     /// They refer to the host, which therefore cannot have them.
     pub parked: Arc<Parked>,
     pub runtime: Handle,
@@ -149,8 +146,7 @@ impl Workers {
         let (number, planner) = (node.number, Planner::new(node.clone()));
         let tallies = Tallies::new(&node.config.account, &node.config.tuning);
         let host = Arc::new(Host { node, planner, audiences: Audiences::default(), tallies });
-        let worker =
-            Worker { host, snapshots, parked, arrivals: Arrivals::new(), runtime, _tasks: tasks, thread };
+        let worker = Worker { host, snapshots, parked, runtime, _tasks: tasks, thread };
         self.all[number].get_or_init(|| Arc::new(worker));
     }
 
@@ -170,7 +166,7 @@ impl Workers {
                 let load = Load {
                     // Each narrowed query refers to the host.
                     queries: usage[Part::Subscriptions] + Arc::strong_count(&worker.host) - 1
-                        + worker.arrivals.expected(),
+                        + node.arrivals.expected(),
                     busy: busy.update(worker.busy_time(), elapsed),
                     running: running.update(*node.cpu_time.lock(), elapsed),
                     view_bytes: usage[Part::Views],
@@ -210,7 +206,8 @@ impl Worker {
 }
 
 fn start_thread(number: usize) -> (Handle, Option<oneshot::Sender<Infallible>>) {
-    let runtime = Builder::new_current_thread().enable_all().build();
+    // By default a task that another thread wakes, as the log does the driver, would wait for thirty of this one's.
+    let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build();
     let runtime = runtime.expect("the process can open a few more files");
     let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
     let thread = std::thread::Builder::new().name(format!("worker-{number}"));

@@ -95,25 +95,6 @@ async fn neither_a_read_that_hangs_nor_a_silent_log_is_overload() {
     assert_eq!(serve.overload(), None);
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_later_a_node_is_the_more_new_queries_it_refuses_and_it_refuses_no_resume() {
-    for (seconds, expected) in [(1, 0..=0), (4, 10..=40), (8, 60..=90)] {
-        let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
-        let before = world.commit([put(TASKS, 0, 2, 0)]);
-        let newcomer = serve.subscribe(&shape("tasks", "project = 2")).await.unwrap();
-        world.commit((1..6000).map(|task| put(TASKS, task, 1, 0)));
-        run_slowly(&world, &serve, seconds * 25, SHORT_SLICE).await;
-        let pages = join_all((0..100).map(|_| newcomer.first_sync(before, None))).await;
-        let refused = pages.iter().filter(|page| matches!(page, Err(Refusal::Unavailable(_)))).count();
-        assert!(expected.contains(&refused), "{refused} were refused after {seconds} s");
-        assert!(newcomer.follow(before).next().await.is_ok());
-        pass_time(&world, 1).await;
-        assert!(
-            join_all((0..100).map(|_| newcomer.first_sync(before, None))).await.iter().all(Result::is_ok)
-        );
-    }
-}
-
 /// The changes that wait behind a move fill the buffer, and no amount of holding the log would deliver them.
 #[tokio::test(start_paused = true)]
 async fn a_backlog_that_cannot_be_delivered_makes_no_bystander_late() {

@@ -6,6 +6,7 @@ mod http2;
 mod oversized;
 mod shared;
 mod tls;
+mod turn;
 
 use std::io;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::time::timeout;
 
 use self::shared::{Transport, await_request};
 use self::tls::TlsSocket;
+use self::turn::await_handshake;
 use crate::server::api::Api;
 use crate::transport::callers::Caller;
 use crate::transport::socket::ClientSocket;
@@ -34,10 +36,13 @@ pub async fn serve(
 ) -> io::Result<()> {
     let mut start = [0; 3];
     Box::pin(await_request(api, &caller.drain, stream.peek(&mut start))).await?;
+    let turn =
+        if tls.is_some() { Some(Box::pin(await_handshake(api, &stream, caller)).await?) } else { None };
     let socket = ClientSocket::new(stream, caller.clone(), api.gate.config.lease);
-    if let Some(Tls(acceptor)) = tls {
+    if let Some((Tls(acceptor), ticket)) = tls.zip(turn) {
         caller.charge(TLS_BYTES);
         let stream = Box::pin(timeout(api.gate.config.request_timeout, acceptor.accept(socket)));
+        let stream = Box::pin(ticket.begin(stream));
         let stream = stream.map(|stream| stream?.map(Box::new)).await?;
         let http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
         return serve_protocol(api, TlsSocket(stream), http2).await;

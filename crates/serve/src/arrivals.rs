@@ -1,0 +1,345 @@
+//! The one queue for work that takes on clients, so that it cannot crowd out the changes of those who are here.
+//!
+//! A runtime runs its tasks in order, and has no priorities. So such work runs under a [`Ticket`], which lets it take a
+//! *step* only while the round of the runtime's tasks has time left for it. An idle thread's rounds follow each other at
+//! once, and it gives arrivals all its time. A busy one gives them a quarter, and less as its changes get late.
+//!
+//! Work that has begun goes first. The [needs](Need) share what is left. Whoever is dropped leaves the queue, so a client
+//! that has gone costs nothing more. See `journal/one-queue.md`.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use futures::future::poll_immediate;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
+
+use crate::lag::PROMISED_DELAY;
+
+/// Arrivals get this much of each thread's round, or one part in this many of a longer one.
+const SLICE: Duration = Duration::from_millis(1);
+const SHARE: u32 = 4;
+/// From this lag on they get less, and at [`PROMISED_DELAY`] only one step in a round.
+const EASY_LAG: Duration = Duration::from_millis(500);
+/// No step counts as shorter, which bounds a round where time stands still. None counts as longer, as in a pause.
+const STEP_TIMES: [Duration; 2] = [Duration::from_micros(8), Duration::from_millis(100)];
+/// So many queries of each need may be under way on a thread. That bounds what they have left to the engine and the store,
+/// and is enough to keep a worker busy while an edge takes 20 ms to send them.
+const PLACES: usize = 512;
+/// Work that lasts longer, as when a table is locked, gives up its places and no longer goes first.
+const BRIEF: Duration = Duration::from_millis(250);
+/// Once a client has waited this long, the newest go first, but for one in so many. In order, all would be late.
+const PATIENCE: Duration = Duration::from_millis(100);
+const OLDEST_EVERY: u64 = 8;
+
+/// What a client is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Need {
+    /// Its node has been lost, and it lacks a change.
+    Takeover,
+    /// It has connected, with queries that it had before.
+    Resume,
+    /// The first rows of a query, or an answer to its handshake.
+    Opening,
+    /// Nothing. It is moved, or stood by for, when there is time.
+    Nothing,
+}
+
+impl Need {
+    /// While several queues have work, each is served in inverse proportion to this. A new query is about as much work as
+    /// eight that resume.
+    fn stride(self) -> u64 {
+        match self {
+            Need::Takeover | Need::Resume => 1,
+            Need::Opening => 8,
+            Need::Nothing => 16,
+        }
+    }
+}
+
+/// Each need has a queue. These two more are for the later steps of work that has lasted, and that has not.
+const LASTING: usize = Need::Nothing as usize + 1;
+const BEGUN: usize = LASTING + 1;
+
+#[derive(Clone)]
+pub struct Arrivals(Arc<Inner>);
+
+struct Inner {
+    state: Mutex<State>,
+    /// Wakes [`run_rounds`] while it waits for places.
+    has_changed: Notify,
+    expected: Arc<AtomicUsize>,
+}
+
+#[derive(Default)]
+struct State {
+    threads: u32,
+    lag: Duration,
+    queues: [Queue; BEGUN + 1],
+    next_number: u64,
+    /// The virtual time by which the queues take turns.
+    clock: u64,
+    /// How many more steps this round has. A first step counts as one for each query.
+    steps_left: isize,
+    /// The mean of the recent steps' times, and the sum of this round's.
+    step_time: Duration,
+    spent: Duration,
+    has_rounds: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// They are numbered as they come.
+    waiting: BTreeMap<u64, Waiter>,
+    /// When each that has places began, and how many it has.
+    under_way: BTreeMap<u64, (Instant, usize)>,
+    places_taken: usize,
+    due: u64,
+    served: u64,
+}
+
+struct Waiter {
+    since: Instant,
+    queries: usize,
+    stride: u64,
+    waker: Waker,
+}
+
+impl Arrivals {
+    /// For a runtime with so many threads.
+    pub fn new(threads: usize) -> Arrivals {
+        let state = State { threads: threads as u32, step_time: STEP_TIMES[0], ..State::default() };
+        let inner = Inner { state: Mutex::new(state), has_changed: Notify::new(), expected: Arc::default() };
+        Arrivals(Arc::new(inner))
+    }
+
+    /// Returns when work on so many queries may begin. It is cancel-safe.
+    pub async fn enter(&self, need: Need, queries: usize) -> Ticket {
+        let (arrivals, queries) = (self.clone(), queries.clamp(1, PLACES));
+        let mut ticket =
+            Ticket { arrivals, need, places: None, waiting: None, paid: 0, began: Instant::now() };
+        poll_fn(|context| ticket.poll_step(context, need as usize, queries)).await;
+        ticket.began = Instant::now();
+        ticket
+    }
+
+    /// For queries that may come all at once. Their users are placed before that, and the workers must have room then.
+    pub fn expect(&self, queries: usize) -> Expected {
+        self.0.expected.fetch_add(queries, Relaxed);
+        Expected(self.0.expected.clone(), queries)
+    }
+
+    pub(crate) fn expected(&self) -> usize {
+        self.0.expected.load(Relaxed)
+    }
+
+    /// Takes how late the thread's changes are for want of time.
+    pub(crate) fn note_lag(&self, lag: Duration) {
+        self.0.state.lock().lag = lag;
+    }
+
+    /// For how long the client that has waited longest has been in the queue.
+    pub fn longest_wait(&self) -> Duration {
+        let state = self.0.state.lock();
+        let oldest =
+            state.queues[..Need::Nothing as usize].iter().filter_map(|it| it.waiting.values().next());
+        oldest.map(|waiter| waiter.since.elapsed()).max().unwrap_or_default()
+    }
+}
+
+/// So many queries count towards their worker's load until this is dropped.
+pub struct Expected(Arc<AtomicUsize>, usize);
+
+impl Drop for Expected {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+/// The right to go on with one piece of work. Drop it when that is done, since others may be waiting for its places.
+pub struct Ticket {
+    arrivals: Arrivals,
+    need: Need,
+    /// The number under which it has places in its need's queue, or will have.
+    places: Option<u64>,
+    /// Its queue and its number there. It has been given its step once it is no longer in that queue.
+    waiting: Option<(usize, u64)>,
+    /// How many steps it has been given for its next poll.
+    paid: usize,
+    began: Instant,
+}
+
+impl Ticket {
+    /// Polls the work only when the round has time for it. It is cancel-safe if the work is.
+    pub async fn run<F: Future>(&mut self, work: F) -> F::Output {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            if self.paid == 0 {
+                let queue = if self.began.elapsed() < BRIEF { BEGUN } else { LASTING };
+                ready!(self.poll_step(context, queue, 1));
+            }
+            let (began, poll) = (Instant::now(), work.as_mut().poll(context));
+            self.arrivals.0.state.lock().charge(began.elapsed(), std::mem::take(&mut self.paid));
+            poll
+        })
+        .await
+    }
+
+    /// Gives up the ticket after one step. It is for work whose later steps are cheap, and whose pace a stranger may set.
+    pub async fn begin<F: Future + Unpin>(mut self, mut work: F) -> F::Output {
+        let first = self.run(poll_immediate(&mut work)).await;
+        drop(self);
+        match first {
+            Some(output) => output,
+            None => work.await,
+        }
+    }
+
+    fn poll_step(&mut self, context: &mut Context<'_>, queue: usize, queries: usize) -> Poll<()> {
+        let inner = &self.arrivals.0;
+        let mut state = inner.state.lock();
+        if let Some((queue, number)) = self.waiting {
+            if let Some(waiter) = state.queues[queue].waiting.get_mut(&number) {
+                waiter.waker.clone_from(context.waker());
+                return Poll::Pending;
+            }
+        } else {
+            let number = state.next_number;
+            state.next_number += 1;
+            self.places.get_or_insert(number);
+            let is_first = [queue, BEGUN].iter().all(|it| state.queues[*it].waiting.is_empty());
+            if state.steps_left <= 0 || !is_first || !state.queues[queue].has_places() {
+                let (stride, waker) = (self.need.stride(), context.waker().clone());
+                let waiter = Waiter { since: Instant::now(), queries, stride, waker };
+                state.queues[queue].waiting.insert(number, waiter);
+                self.waiting = Some((queue, number));
+                let had_rounds = std::mem::replace(&mut state.has_rounds, true);
+                drop(state);
+                match had_rounds {
+                    true => inner.has_changed.notify_one(),
+                    false => drop(tokio::spawn(run_rounds(inner.clone()))),
+                }
+                return Poll::Pending;
+            }
+            state.give_step(queue, number, queries);
+        }
+        (self.waiting, self.paid) = (None, queries);
+        Poll::Ready(())
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut state = self.arrivals.0.state.lock();
+        let _waiter = self.waiting.and_then(|(queue, number)| state.queues[queue].waiting.remove(&number));
+        let queue = &mut state.queues[self.need as usize];
+        queue.places_taken -= self.places.and_then(|it| queue.under_way.remove(&it)).map_or(0, |it| it.1);
+        let is_awaited = !queue.waiting.is_empty();
+        drop(state);
+        if is_awaited {
+            self.arrivals.0.has_changed.notify_one();
+        }
+    }
+}
+
+/// Begins a round whenever all the other tasks have had their turn, for as long as anybody waits.
+async fn run_rounds(inner: Arc<Inner>) {
+    let mut began = Instant::now();
+    loop {
+        let woken = {
+            let mut state = inner.state.lock();
+            if state.queues.iter().all(|queue| queue.waiting.is_empty()) {
+                return state.has_rounds = false;
+            }
+            let woken = state.next_round(began.elapsed());
+            (!woken.is_empty() || state.steps_left <= 0).then_some(woken)
+        };
+        if let Some(woken) = woken {
+            began = Instant::now();
+            woken.into_iter().for_each(Waker::wake);
+            yield_now().await;
+        } else {
+            _ = timeout(BRIEF / 8, inner.has_changed.notified()).await;
+            began = Instant::now();
+        }
+    }
+}
+
+impl State {
+    fn charge(&mut self, time: Duration, steps: usize) {
+        let [least, most] = STEP_TIMES;
+        self.spent += time;
+        self.step_time = (15 * self.step_time + (time.min(most) / steps as u32).max(least)) / 16;
+    }
+
+    /// `time` is how long the last round took. Returns those who have been given steps.
+    fn next_round(&mut self, time: Duration) -> Vec<Waker> {
+        let of_others =
+            (self.threads * time.min(STEP_TIMES[1])).saturating_sub(std::mem::take(&mut self.spent));
+        let slack = PROMISED_DELAY.saturating_sub(self.lag).div_duration_f64(PROMISED_DELAY - EASY_LAG);
+        let budget = (self.threads * SLICE).max(of_others / (SHARE - 1)).mul_f64(slack.min(1.0));
+        self.steps_left = self.steps_left.min(0) + (budget.div_duration_f64(self.step_time) as isize).max(1);
+        let now = Instant::now();
+        self.queues.iter_mut().for_each(|queue| queue.take_back_places(now, BRIEF + self.lag));
+        let mut woken = Vec::new();
+        while self.steps_left > 0
+            && let Some(index) = self.next_queue()
+        {
+            let is_in_order = ![Need::Resume as usize, Need::Opening as usize].contains(&index);
+            let (number, waiter) = self.queues[index].take_next(is_in_order, now);
+            if index != BEGUN {
+                self.clock = self.clock.max(self.queues[index].due);
+                self.queues[index].due = self.clock + waiter.stride * waiter.queries as u64;
+            }
+            self.give_step(index, number, waiter.queries);
+            woken.push(waiter.waker);
+        }
+        woken
+    }
+
+    fn next_queue(&self) -> Option<usize> {
+        let can_go =
+            |index: &usize| !self.queues[*index].waiting.is_empty() && self.queues[*index].has_places();
+        Some(BEGUN).filter(can_go).or_else(|| (0..BEGUN).filter(can_go).min_by_key(|it| self.queues[*it].due))
+    }
+
+    fn give_step(&mut self, queue: usize, number: u64, queries: usize) {
+        self.steps_left -= queries as isize;
+        if queue < LASTING {
+            self.queues[queue].under_way.insert(number, (Instant::now(), queries));
+            self.queues[queue].places_taken += queries;
+        }
+    }
+}
+
+impl Queue {
+    fn has_places(&self) -> bool {
+        self.places_taken < PLACES
+    }
+
+    fn take_back_places(&mut self, now: Instant, age: Duration) {
+        if !self.has_places() {
+            let lasting = self.under_way.extract_if(.., |_, (began, _)| now - *began > age);
+            self.places_taken -= lasting.map(|(_, (_, places))| places).sum::<usize>();
+        }
+    }
+
+    fn take_next(&mut self, is_in_order: bool, now: Instant) -> (u64, Waiter) {
+        self.served += 1;
+        let is_short = self.waiting.values().next().is_some_and(|oldest| now - oldest.since < PATIENCE);
+        let takes_oldest = is_in_order || is_short || self.served.is_multiple_of(OLDEST_EVERY);
+        let next = if takes_oldest { self.waiting.pop_first() } else { self.waiting.pop_last() };
+        next.expect("somebody is waiting")
+    }
+}
+
+#[cfg(test)]
+mod tests;

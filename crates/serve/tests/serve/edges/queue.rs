@@ -1,0 +1,38 @@
+//! Who waits for a node that is late, and who is refused.
+
+use futures::future::join_all;
+
+use super::*;
+use crate::overload::{followers, readers_of_project_1, run_slowly};
+
+const SLICE: Duration = Duration::from_millis(40);
+
+#[tokio::test(start_paused = true)]
+async fn a_late_node_refuses_the_first_syncs_that_it_has_no_time_for_before_it_plans_them_and_no_resume() {
+    let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
+    let door = Door::new(Upstream::Workers(Workers::start(serve.clone(), &http_config())), world.clone());
+    let first_sync = async |project| {
+        door.get(&format!("{}&offset=-1", url(&format!("project = {project}"))), "identity").await
+    };
+    let synced = first_sync(2).await;
+    let [handle, offset] = ["handle", "offset"].map(|it| &synced.headers()[format!("electric-{it}")]);
+    let resume = format!(
+        "{}&handle={}&offset={}",
+        url("project = 2"),
+        handle.to_str().unwrap(),
+        offset.to_str().unwrap()
+    );
+    world.commit((1..9000).map(|task| put(TASKS, task, 1, 0)));
+    run_slowly(&world, &serve, 100, SLICE).await;
+
+    let requests = async { tokio::join!(join_all((3..303).map(first_sync)), door.get(&resume, "identity")) };
+    let ((synced, resumed), _) = tokio::join!(requests, run_slowly(&world, &serve, 200, SLICE));
+    let is_refusal =
+        |it: &&hyper::Response<_>| it.status() == 503 && it.headers().contains_key("retry-after");
+    let refused = synced.iter().filter(is_refusal).count();
+    assert!((200..300).contains(&refused) && resumed.status() == 200, "{refused} were refused");
+    assert_eq!(serve.status().subscriptions, 1001 + 300 - refused);
+
+    pass_time(&world, 1).await;
+    assert!(join_all((3..303).map(first_sync)).await.iter().all(|it| it.status() == 200));
+}
