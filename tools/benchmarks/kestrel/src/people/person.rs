@@ -186,7 +186,8 @@ impl Person {
                 }
                 () = &mut timer => {
                     let now = shared.now();
-                    ensure!(now < self.heard + self.patience, "a channel fell silent");
+                    let state = if self.behind.is_some() { "before it was current" } else { "once it was current" };
+                    ensure!(now < self.heard + self.patience, "a channel fell silent {state}");
                     while self.next_navigation <= now {
                         self.navigate(now);
                     }
