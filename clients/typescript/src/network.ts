@@ -10,7 +10,7 @@ import { type Answer, type Asker, ask, type Fetch, refusal } from "./pages.js"
 import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
 import type { QueryCache } from "./query.js"
 import { Reachability } from "./reachability.js"
-import { backOff, sleep, type Timer } from "./timing.js"
+import { backOff, RetryBudget, sleep, type Timer } from "./timing.js"
 import { Token } from "./token.js"
 
 /** In milliseconds. How long a request may be silent at first. */
@@ -55,6 +55,7 @@ export class Network {
   readonly #lives = new Map<number, Requests>()
   /** The kinds of query whose first syncs were too large for the channel. */
   readonly #largeKinds = new Set<string>()
+  readonly #retries = new RetryBudget()
   readonly #closed = new AbortController()
   /** It rises whenever the credentials that have been sent so far cease to say who the user is. */
   #era = 0
@@ -111,6 +112,7 @@ export class Network {
             identify()
             this.token.checkUser()
             this.isConfirmed = this.isFresh
+            if (!frame.behind) this.#retries.refill()
           }
           dispatch(frame)
           if (frame.type === "checkpoint") this.#reopenIfStale()
@@ -241,6 +243,7 @@ export class Network {
     const comparison = record?.comparison
     if (failures || refusals)
       await this.reachability.wait((life.retryAfter ?? 0) + backOff(failures, refusals), life.ended.signal)
+    if (failures && !refusals) await this.#retries.spend(life.ended.signal)
     // A cache may hold a stale first page, or one that was cut short.
     const buster = failures > 1 && offset === "-1" ? Math.random().toString(36).slice(2) : undefined
     const place = {
@@ -330,7 +333,8 @@ export class Network {
       const renewal = await this.#ask(life, { offset: "now" }, {})
       return renewal?.event.type === "page" ? answer : renewal
     }
-    if (answer.event.type !== "page") life.hasFailed = "true"
+    if (answer.event.type === "page") this.#retries.refill()
+    else life.hasFailed = "true"
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {
       life.ticket = answer.ticket

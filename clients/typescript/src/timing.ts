@@ -17,6 +17,29 @@ export function backOff(failures: number, refusals?: number): number {
   return (failures < 18 ? 750 : 1350) + Math.random() * 500
 }
 
+/** While nothing succeeds, all of a client's queries together may retry so often, and then once in so many milliseconds. */
+const FREE_RETRIES = 30
+const RETRY_INTERVAL = 2000
+
+/** Keeps the load of an outage from growing with the number of queries that wait for its end. */
+export class RetryBudget {
+  /** When the next retry is due, by the wall clock. */
+  #dueAt = 0
+
+  refill() {
+    this.#dueAt = 0
+  }
+
+  async spend(signal: AbortSignal) {
+    // It is further away than the interval only if the clock has been set back.
+    while (Date.now() < this.#dueAt && this.#dueAt <= Date.now() + RETRY_INTERVAL && !signal.aborted)
+      await sleep(Math.random() * 500, signal)
+    const now = Date.now()
+    if (!signal.aborted)
+      this.#dueAt = Math.min(Math.max(this.#dueAt, now - FREE_RETRIES * RETRY_INTERVAL), now) + RETRY_INTERVAL
+  }
+}
+
 /** Ends early if the signal is aborted. */
 export function sleep(time: number, signal: AbortSignal): Promise<void> {
   return new Promise((resolve) => {

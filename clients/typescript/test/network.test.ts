@@ -108,6 +108,23 @@ story("an outage is waited out with few attempts, and the rows stay", async (wor
   assert.equal(world.firstSyncs, 2)
 })
 
+story(
+  "queries that wait for an outage to end share one budget of retries, and all go on once one has",
+  async (world) => {
+    for (let least = 0; least < 40; least++) world.open(`mine:${least}:3`)
+    const refuseFor = async (seconds: number) => {
+      const earlier = world.engine.attempts
+      for (let tenths = 0; tenths < 10 * seconds; tenths++, await world.clock.pass(100))
+        for (const request of [...world.engine.requests]) request.answer(new Response("", { status: 503 }))
+      return world.engine.attempts - earlier
+    }
+    await refuseFor(10)
+    const attempts = await refuseFor(60)
+    assert(attempts > 20 && attempts < 40, `${attempts} requests`)
+    await world.agrees(5000)
+  },
+)
+
 story("one query that keeps ending does not stop the others for good", async (world) => {
   const [stuck, other] = await follow(world, "mine", "others")
   world.write()
