@@ -307,7 +307,7 @@ pub struct LimitArguments {
     /// The largest size of one group, or of one scanned table. A query that needs more is refused.
     #[arg(long, env = "SHAREDVIEW_GROUP_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub group_bytes: usize,
-    /// Memory in which a store node caches rows. Those that do not fit cost several times the CPU.
+    /// Memory in which a store node caches rows. Those that do not fit cost several times the CPU. Idle ones move to a scratch file, of at most half of --held-bytes.
     #[arg(long, env = "SHAREDVIEW_ROW_CACHE_BYTES", value_name = "SIZE", default_value = "1536MiB", value_parser = size)]
     pub row_cache_bytes: usize,
     /// Memory in which a store node keeps sort keys, at about 100 bytes for each row and order.

@@ -7,8 +7,8 @@ use std::io::{self, ErrorKind};
 use std::ops::{ControlFlow, Range};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use fjall::compaction::Leveled;
 use fjall::config::FilterPolicy;
@@ -132,6 +132,7 @@ impl Disk for DirectoryDisk {
             open_files: RwLock::default(),
             max_open_files,
             new_file: AtomicBool::new(false),
+            scratch: OnceLock::new(),
             suspect: self.suspect.clone(),
         };
         // The tree may just have made its own directory, and that of its keyspace, and it syncs the parent of neither.
@@ -170,6 +171,8 @@ struct DirectoryVolume {
     open_files: RwLock<BTreeMap<u64, Arc<File>>>,
     max_open_files: usize,
     new_file: AtomicBool,
+    /// It has no name, so a crash leaves nothing of it.
+    scratch: OnceLock<File>,
     suspect: Arc<AtomicBool>,
 }
 
@@ -213,6 +216,14 @@ impl DirectoryVolume {
         }
         open_files.insert(number, file.clone());
         Ok(file)
+    }
+
+    fn scratch(&self) -> Result<&File, DiskError> {
+        if let Some(file) = self.scratch.get() {
+            return Ok(file);
+        }
+        let file = tempfile::tempfile_in(&self.history)?;
+        Ok(self.scratch.get_or_init(|| file))
     }
 
     fn failed(&self, error: fjall::Error) -> DiskError {
@@ -271,9 +282,7 @@ impl Volume for DirectoryVolume {
     }
 
     fn read_file(&self, file: u64, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.file(file, false)?.read_exact_at(&mut bytes, range.start).map_err(failed_read)?;
-        Ok(bytes)
+        read(&*self.file(file, false)?, range)
     }
 
     fn sync_file(&self, file: u64) -> Result<(), DiskError> {
@@ -285,6 +294,20 @@ impl Volume for DirectoryVolume {
         self.open_files.write().remove(&file);
         unless_missing(fs::remove_file(self.history.join(file.to_string())))
     }
+
+    fn write_scratch(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        Ok(self.scratch()?.write_all_at(bytes, offset)?)
+    }
+
+    fn read_scratch(&self, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        read(self.scratch()?, range)
+    }
+}
+
+fn read(file: &File, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start).map_err(failed_read)?;
+    Ok(bytes)
 }
 
 fn sync(path: &Path) -> Result<(), DiskError> {

@@ -61,4 +61,13 @@ impl Volume for FailStop {
     fn remove_file(&self, file: u64) -> Result<(), DiskError> {
         self.volume.remove_file(file)
     }
+
+    fn write_scratch(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        self.volume.write_scratch(offset, bytes)
+    }
+
+    /// The log reads it in the middle of applying a batch.
+    fn read_scratch(&self, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.volume.read_scratch(range).map_err(|error| self.failure.get_or_init(|| error).clone())
+    }
 }

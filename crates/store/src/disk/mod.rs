@@ -1,4 +1,4 @@
-//! What the store needs from a disk: one ordered key-value map, and some append-only files.
+//! What the store needs from a disk: one ordered key-value map, some append-only files, and a scratch file.
 
 mod directory;
 mod fail_stop;
@@ -118,6 +118,11 @@ pub trait Volume: Send + Sync + 'static {
     fn sync_file(&self, file: u64) -> Result<(), DiskError>;
 
     fn remove_file(&self, file: u64) -> Result<(), DiskError>;
+
+    /// The scratch file may be written anywhere, has no checksums, and ends with the volume. A failed write harms nothing else.
+    fn write_scratch(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError>;
+
+    fn read_scratch(&self, range: Range<u64>) -> Result<Vec<u8>, DiskError>;
 }
 
 impl dyn Volume {

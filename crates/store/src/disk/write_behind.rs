@@ -159,6 +159,14 @@ impl Volume for WriteBehind {
     fn remove_file(&self, file: u64) -> Result<(), DiskError> {
         self.shared.volume.remove_file(file)
     }
+
+    fn write_scratch(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        self.shared.volume.write_scratch(offset, bytes)
+    }
+
+    fn read_scratch(&self, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.shared.volume.read_scratch(range)
+    }
 }
 
 #[cfg(test)]

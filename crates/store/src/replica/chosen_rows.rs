@@ -50,7 +50,7 @@ impl<'a> ChosenRows<'a> {
             && let Some(cached) = self.replica.resident.cached(group, Versions::clone)
         {
             self.inexact.extend((!cached.reaches(self.at)).then_some(index));
-            self.scanned.insert(index, cached.rows_of(self.at, &wanted));
+            self.scanned.insert(index, cached.rows_of(self.at, &wanted)?);
         }
         if let Some(row) = self.scanned.get_mut(&index).and_then(|rows| rows.remove(primary_key)) {
             return Ok(row);

@@ -120,7 +120,7 @@ impl Intake {
         let (space, primary_key) = (self.first_space + group as u64, self.table.primary_key_of(row));
         let Ok(()) = check_length(&primary_key).map_err(|why| self.refuse(group, why)) else { return Ok(0) };
         let last = std::mem::replace(&mut self.last, group);
-        self.cached[last].iter_mut().filter(|_| last != group).for_each(|cached| cached.pause_fill());
+        self.cached[last].iter_mut().filter(|_| last != group).try_for_each(|cached| cached.pause_fill())?;
         let (new, cached) = (placer.is_some().then_some(row), &mut self.cached[group]);
         if self.sizes[group] == 0 && replica.resident.cache.admits(0) {
             *cached = Some(CachedRows::new(&replica.resident.cache, &[], Position(0)));
@@ -129,14 +129,15 @@ impl Intake {
         let shared =
             placer.filter(|it| it.may_share(|| &self.arrangement.by)).map(Placer::place).transpose()?;
         if let Some(left) = cached.take_if(|cached| shared.is_some() || !cached.has_room_for(new)) {
-            for (key, row) in left.unwritten_from.iter().flat_map(|from| left.versions.changed_from(*from)) {
+            let unwritten = left.unwritten_from.map(|from| left.versions.changed_from(from)).transpose()?;
+            for (key, row) in unwritten.into_iter().flatten() {
                 writes.push(row_key(space, &key)?, row.as_ref().map(row_value))?;
             }
         }
         let (value, shared, added_bytes) =
             shared.map_or((None, None, stored_bytes(new)), |it| (Some(it.value), it.shared, it.added_bytes));
         self.references[group].replace(&primary_key, shared);
-        if cached.as_mut().is_none_or(|cached| cached.put(Position(0), &primary_key, new)) {
+        if cached.as_mut().map_or(Ok(true), |cached| cached.put(Position(0), &primary_key, new))? {
             writes.push(row_key(space, &primary_key)?, value.or_else(|| new.map(row_value)))?;
         }
         Ok(added_bytes)
@@ -218,7 +219,7 @@ impl Intake {
         visible_through: Position,
     ) -> Result<(), ReplicaError> {
         let groups = self.groups[indexes.clone()].to_vec();
-        self.cached[indexes.clone()].iter_mut().flatten().for_each(|cached| cached.fold(0));
+        self.cached[indexes.clone()].iter_mut().flatten().try_for_each(|cached| cached.fold(0))?;
         let mut after = visible_through;
         if planted!("overlay-skipped") {
             after = after.max(replica.coverage().mark.frontier());

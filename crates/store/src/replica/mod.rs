@@ -16,6 +16,7 @@
 //! later_changes  undoes a few large transactions without sorting them
 //! commit_times  when each transaction committed
 //! cached_rows  the rows of small groups, in memory
+//! shelf     takes the idle ones out of memory again
 //! filtering  applies a read's filter and columns
 //! directories  which groups have rows at all
 //! old_rows  keeps the result of a slow roll-back, if it is small
@@ -36,6 +37,7 @@ mod resident;
 mod rollback;
 mod saved;
 mod shared;
+mod shelf;
 mod sorted_keys;
 mod space;
 pub mod transfer;
@@ -333,6 +335,9 @@ impl Replica {
         let cache = &self.resident.cache;
         for _ in 0..TENDED_SHARDS {
             let shard = Shard(self.next_tended.fetch_add(1, Relaxed));
+            if cache.is_large() {
+                self.resident.shelve(shard);
+            }
             let leaving = cache.is_nearly_full().then(|| self.resident.least_read_cached(shard));
             leaving.iter().flatten().try_for_each(|group| self.writer().write_back(group, true))?;
             self.write_back(shard, || cache.has_writes_to_spare())?;

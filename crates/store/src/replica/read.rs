@@ -78,7 +78,8 @@ impl<'a> PageBuilder<'a> {
             resident.get(group).is_some_and(|location| {
                 bytes += location.bytes as usize;
                 location.bytes == 0 && location.changed_at <= self.after
-                    || resident.cached(group, |cached| cached.reaches(self.after)) == Some(true)
+                    || resident.cached(group, |cached| cached.reaches(self.after) && cached.is_in_memory())
+                        == Some(true)
             })
         };
         matches!((&self.read.want, &self.read.filter), (Want::Rows { .. }, None))
@@ -206,7 +207,7 @@ impl<'a> PageBuilder<'a> {
         let (replica, group, limit) = (self.replica, &self.read.groups[index], self.limit_bytes - self.bytes);
         let cached = replica.resident.cached(group, Versions::clone);
         if let Some(cached) = cached.as_ref().filter(|cached| cached.reaches(at)) {
-            return Ok(ControlFlow::Continue((cached.rows_at(at), None)));
+            return Ok(ControlFlow::Continue((cached.rows_at(at)?, None)));
         }
         let origin = Origin { space: location.space, at, migrated_at: self.migrated_at };
         if let Some(range) = replica.old_rows.lock().get(origin, from) {
@@ -214,7 +215,7 @@ impl<'a> PageBuilder<'a> {
         }
         let mut range = match &cached {
             Some(cached) => {
-                let rows = cached.rows_at(at).into_iter().filter(|(key, _)| key > from);
+                let rows = cached.rows_at(at)?.into_iter().filter(|(key, _)| key > from);
                 RowRange { rows: rows.map(|(key, row)| (key, Some(row))).collect(), end: None }
             }
             None => RowRange::read(&*replica.volume, location.space, from, limit, &[])?,

@@ -190,7 +190,7 @@ impl ResidentGroups {
         let spaces = Spaces::new(first_number);
         let resident = ResidentGroups {
             shared: SharedRows::new(volume.clone(), spaces.clone(), config.chunk_bytes),
-            cache: RowCache::new(config),
+            cache: RowCache::new(volume.clone(), config),
             spaces,
             volume,
             shards: Shard::all().map(|_| Mutex::default()).collect(),
@@ -344,20 +344,22 @@ impl ResidentGroups {
         ([old, new], (position, primary_key)): ([Option<&Row>; 2], (Position, &Key)),
         shared: Option<Placed>,
         writes: &mut RowWrites,
-    ) -> bool {
+    ) -> Result<bool, DiskError> {
         let ShardTable { groups, totals } = &mut *self.table(group);
-        let Some(entry) = groups.get_mut(group) else { return true };
+        let Some(entry) = groups.get_mut(group) else { return Ok(true) };
         if entry.cached.as_ref().is_some_and(|cached| shared.is_some() || !cached.has_room_for(new)) {
-            return false;
+            return Ok(false);
         }
-        totals.remove(entry.totals(group));
         let (before, had_record) = (entry.location.bytes, entry.has_record());
-        let ResidentEntry { location, references, cached, .. } = entry;
+        let must_write =
+            entry.cached.as_mut().map_or(Ok(true), |cached| cached.put(position, primary_key, new))?;
+        totals.remove(entry.totals(group));
+        let ResidentEntry { location, references, .. } = entry;
         let (value, shared) = shared.map_or((None, None), |placed| (Some(placed.value), placed.shared));
         writes.replaced.extend(references.replace(primary_key, shared));
         location.changed_at = location.changed_at.max(position);
         location.bytes = (before + stored_bytes(new)).saturating_sub(stored_bytes(old)).max(1);
-        if cached.as_mut().is_none_or(|cached| cached.put(position, primary_key, new)) {
+        if must_write {
             writes.put(location.space, primary_key, value.or_else(|| new.map(row_value)));
         }
         // The record is rewritten only when one of the size's four leading bits changes.
@@ -371,7 +373,7 @@ impl ResidentGroups {
             _ => {}
         }
         totals.add(entry.totals(group));
-        true
+        Ok(true)
     }
 
     /// Gives `write` all that the disk lacks of a cached group, and then takes the group out of the cache if it `leaves`.
@@ -389,7 +391,7 @@ impl ResidentGroups {
         let unwritten = self.table(group).groups.get(group).and_then(unwritten);
         if let Some((from, versions, number, location)) = unwritten {
             let mut writes = RowWrites::default();
-            for (key, row) in versions.changed_from(from) {
+            for (key, row) in versions.changed_from(from)? {
                 self.cache.spend(row.as_ref());
                 writes.put(location.space, &key, row.as_ref().map(row_value));
             }
@@ -410,6 +412,22 @@ impl ResidentGroups {
         let mut cached = Vec::from_iter(cached.map(|(group, entry)| (entry.read_at, group)));
         cached.sort_unstable_by_key(|(read_at, _)| *read_at);
         cached[..cached.len().div_ceil(UNCACHED_FRACTION)].iter().map(|(_, it)| (*it).clone()).collect()
+    }
+
+    /// Takes the bases of a shard's idle groups out of memory.
+    pub(super) fn shelve(&self, shard: Shard) {
+        let idle_base = |(group, entry): (&Group, &ResidentEntry)| {
+            entry.cached.as_ref()?.idle_base().map(|base| (group.clone(), base))
+        };
+        let idle = Vec::from_iter(self.shards[shard.index()].lock().groups.iter().filter_map(idle_base));
+        for (group, base) in idle {
+            if let Some(shelved) = self.cache.shelve(&base)
+                && let Some(ResidentEntry { cached: Some(cached), .. }) =
+                    self.table(&group).groups.get_mut(&group)
+            {
+                cached.replace_base(&base, shelved);
+            }
+        }
     }
 
     pub(super) fn unwritten(&self, shard: Shard) -> Vec<Group> {

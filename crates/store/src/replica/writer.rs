@@ -261,7 +261,7 @@ impl<'a> Writer<'a> {
                     placer.as_mut().filter(|it| *has_new && it.may_share(by) && resident.contains(group));
                 let shared = sharer.map(Placer::place).transpose()?;
                 let rows = [old.as_ref().filter(|_| *has_old), new.as_ref().filter(|_| *has_new)];
-                while !resident.replace_row(group, (rows, (*position, key)), shared.clone(), &mut writes) {
+                while !resident.replace_row(group, (rows, (*position, key)), shared.clone(), &mut writes)? {
                     self.write_rows(std::mem::take(&mut writes).batch, mark)?;
                     resident.write_back(group, true, |writes| self.write_rows(writes, mark))?;
                 }

@@ -81,6 +81,14 @@ impl Volume for GatedDisk {
     fn remove_file(&self, file: u64) -> Result<(), DiskError> {
         self.0.remove_file(file)
     }
+
+    fn write_scratch(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        self.0.write_scratch(offset, bytes)
+    }
+
+    fn read_scratch(&self, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.0.read_scratch(range)
+    }
 }
 
 #[tokio::test]

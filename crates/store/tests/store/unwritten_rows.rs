@@ -68,6 +68,23 @@ async fn groups_that_outgrow_the_cache_or_are_pushed_out_are_read_from_disk() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_groups_leave_memory_and_still_follow_the_log_without_the_tree() {
+    let cached_bytes = Metric::named("sharedview_store_cached_row_bytes");
+    let _recording = metrics::set_default_local_recorder(&cached_bytes);
+    let (cluster, disk) =
+        alone(Config { cached_row_bytes: 1 << 20, row_writes_per_second: 0, ..rationed() }).await;
+    (0..50).for_each(|a| _ = cluster.database.put(a * 200..(a + 1) * 200, a));
+    assert_eq!(cluster.check_rows(0, &by_a(0..50)).await, Ok(10_000));
+    sleep(SECOND + SECOND / 2).await;
+    let (before, scans) = (cached_bytes.gauge(), disk.scans());
+    sleep(40 * SECOND).await;
+    assert!(cached_bytes.gauge() < before * 0.7, "{} of {before}", cached_bytes.gauge());
+    (0..50).for_each(|a| _ = cluster.database.put(a * 200..a * 200 + 150, 49 - a));
+    assert_eq!((cluster.check_rows(0, &by_a(0..50)).await, cluster.source_reads()), (Ok(10_000), 1));
+    assert_eq!(disk.scans(), scans);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_first_rows_of_many_cached_groups_take_no_read_of_the_disk_or_the_history() {
     let ((cluster, disk), groups) = (alone(Config::default()).await, by_a(0..50));
     (0..50).for_each(|a| _ = cluster.database.put(a * 40..(a + 1) * 40, a));

@@ -273,7 +273,7 @@ impl<'a> OrderedRead<'a> {
         let (mut found, table) = (Vec::new(), self.table_of(group).clone());
         metrics::counter!("sharedview_store_sorts_total").increment(1);
         let rows = match cached.reaches(self.at) {
-            true => Vec::from_iter(cached.rows_at(self.at).into_iter().map(|(_, row)| row)),
+            true => Vec::from_iter(cached.rows_at(self.at)?.into_iter().map(|(_, row)| row)),
             false => match PageBuilder::new(self.replica, &self.scan_of(group), self.may_be_slow).run()? {
                 ReadOutcome::Page(Page { items, more: None, .. }) => {
                     items.into_iter().flat_map(|it| it.new).collect()
