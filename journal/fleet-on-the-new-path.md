@@ -1,0 +1,13 @@
+# The fleet on the new path
+
+[The new path](new-path.md) had run only on one machine. [The release before it](results/fleet.md#at-4bf6f264) missed 2 s with 1.5 million clients.
+
+## The first question
+
+**Does the standard mix pass with 1.5 million clients, in three zones, with no affinity and default flags?** One machine holds a tenth of those clients, with two serve nodes and a dozen edges. It cannot show these:
+
+- What 144 edges and nine serve nodes cost each other. Each pair has a link, and a busy link is written every 2 ms, so the packets follow the number of pairs.
+- How many copies of each subscription there are, when its clients arrive in all three zones and each has a standby.
+- Whether work leaves a machine that loses much of its time to its host.
+
+A process may open 20,000 files, and the clients of a lost zone must fit in the other two. So the smallest fleet has 144 edges.
