@@ -75,6 +75,16 @@ impl Account {
         self.0.cached.load(Relaxed)
     }
 
+    /// Whether so much is in use that caches are refused.
+    pub fn is_nearly_full(&self) -> bool {
+        self.used() > self.0.ceiling(Class::Cache)
+    }
+
+    /// Whether what has been [recorded](Charge::record) has taken it past its limit.
+    pub fn is_full(&self) -> bool {
+        self.used() > self.limit()
+    }
+
     /// A charge of nothing, which can grow.
     pub fn open(&self, class: Class) -> Charge {
         Charge { account: self.clone(), class, bytes: 0 }

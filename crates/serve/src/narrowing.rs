@@ -17,7 +17,7 @@ use crate::feed::Feed;
 use crate::kept_shape::KeptShape;
 use crate::narrowed::{Host, Narrowed, Stop, count, label};
 use crate::planner::Planned;
-use crate::refusal::Refusal;
+use crate::refusal::{NO_MEMORY, Refusal};
 use crate::registry::Paths;
 use crate::serve::Serve;
 use crate::subscription::Subscription;
@@ -146,7 +146,7 @@ impl Serve {
         let charge =
             front.config.account.reserve(Class::Work, size_of::<Narrowed>() + params.bytes() + kept.bytes());
         let narrowed = Narrowed {
-            _charge: charge.map_err(|_| Refusal::unavailable("this node has no memory for another query"))?,
+            _charge: charge.map_err(|_| NO_MEMORY)?,
             _seat: seat,
             host: host.clone(),
             identity: identity(scope.shared.identity.epoch, &catalog, query, &form.plan),

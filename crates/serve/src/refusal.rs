@@ -37,6 +37,8 @@ impl Refusal {
     }
 }
 
+pub(crate) const NO_MEMORY: Refusal = Refusal::Unavailable("this node has no memory for another query");
+
 impl From<IngestError> for Refusal {
     fn from(error: IngestError) -> Refusal {
         match error {

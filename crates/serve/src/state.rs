@@ -32,7 +32,7 @@ use crate::intake::Backlog;
 use crate::lag;
 use crate::named_shapes::PlanTimes;
 use crate::reads::Order;
-use crate::refusal::Refusal;
+use crate::refusal::{NO_MEMORY, Refusal};
 use crate::requests::SyncPage;
 use crate::scan_limit::{ScanLimits, TOO_MANY_SCANS};
 use crate::scans::ScanCosts;
@@ -259,6 +259,9 @@ impl State {
         }
         if !self.capacity.allows(self.subscriptions.len() + 1) {
             return Err(OVER_CAPACITY);
+        }
+        if self.front.config.account.is_full() {
+            return Err(NO_MEMORY);
         }
         let scanned_tables = self.scans.add(&plan, &params);
         let input = match is_scope {

@@ -46,7 +46,8 @@ impl Upkeep {
             tracing::error!(bytes = statistics.view_bytes, "the log has grown the views past their bound");
         }
         // A node that is nearly full cannot afford to wait for clients who may come back.
-        let linger = if statistics.is_nearly_full { Duration::ZERO } else { node.config.linger };
+        let is_nearly_full = statistics.is_nearly_full || node.config.account.is_nearly_full();
+        let linger = if is_nearly_full { Duration::ZERO } else { node.config.linger };
         state.end_idle_subscriptions(linger);
         state.end_late_scans();
         state.end_excess(lag);

@@ -313,7 +313,7 @@ pub struct LimitArguments {
     /// Memory in which a store node keeps sort keys, at about 100 bytes for each row and order.
     #[arg(long, env = "SHAREDVIEW_SORT_BYTES", value_name = "SIZE", default_value = "512MiB", value_parser = size)]
     pub sort_bytes: usize,
-    /// Memory for serving queries. Subqueries, recent changes and windows count against it, and cached rows take what they leave [default: half of what the machine or the container has].
+    /// Memory for a process that serves queries, apart from 256 MiB. Cached rows take what the rest leaves. When it is full, new queries get a 503 [default: three quarters of what the machine or the container has].
     #[arg(long, env = "SHAREDVIEW_MEMORY", value_name = "SIZE", value_parser = size)]
     pub memory: Option<usize>,
     /// Memory for the results of subqueries. When it is full, new subscriptions get a 503.

@@ -7,6 +7,7 @@ mod database;
 mod dev;
 mod environment;
 mod health;
+mod memory;
 mod process;
 #[cfg(test)]
 mod reference;

@@ -46,13 +46,13 @@ pub fn room_for_store_files() -> Result<usize> {
     Ok(share_files(file_limit()?).1)
 }
 
-/// Half of the memory that the process may use. The rest is for a store, connections and the allocator.
+/// Three quarters of the memory that the process may use. The rest is for the kernel's sockets and files, and for bursts.
 pub fn room_for_serving() -> Result<usize> {
     let (mut system, own) = (System::new()?, Pid::from_u32(std::process::id()));
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
     let cgroup = system.process(own).and_then(Process::cgroup_limits);
-    Ok((cgroup.map_or(system.total_memory(), |limits| limits.total_memory) / 2) as usize)
+    Ok((cgroup.map_or(system.total_memory(), |limits| limits.total_memory) / 4 * 3) as usize)
 }
 
 fn file_limit() -> Result<u64> {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use sv_http::{Upstream, Workers};
 use sv_ingest::{Ingester, Status};
-use sv_limits::Account;
 use sv_log::BatchLog;
 use sv_ports::{Ingest, Log, LogWriter, Majority, NoPeers, Peers, ShardSet};
 use sv_postgres::PostgresSource;
@@ -135,7 +134,7 @@ pub fn serve_config(
     ServeArguments { limits, http, access, text_order, workers, .. }: &ServeArguments,
 ) -> Result<sv_serve::Config> {
     let config = sv_serve::Config {
-        account: Account::new(limits.memory.map_or_else(crate::process::room_for_serving, Ok)?),
+        account: crate::memory::account(limits.memory.map_or_else(crate::process::room_for_serving, Ok)?),
         page_bytes: limits.page_bytes,
         view_bytes: limits.view_bytes,
         buffer_bytes: limits.buffer_bytes,
