@@ -17,6 +17,10 @@ impl Relays for Cluster {
         self.roster.member(node).is_some_and(|(member, _)| self.roster.is_near(&member))
     }
 
+    fn remote_nodes(&self) -> Vec<NodeId> {
+        self.roster.remote_nodes()
+    }
+
     fn link(
         &self,
         node: NodeId,

@@ -261,6 +261,17 @@ impl Roster {
         state.nodes.get(&id).is_some_and(|node| node.is_a_region_beyond(leader))
     }
 
+    /// The nodes of those zones in which all that have been timed are a region further away than the nearest node.
+    pub(crate) fn remote_nodes(&self) -> Vec<NodeId> {
+        let (state, mut is_remote) = (self.state.lock(), BTreeMap::new());
+        let nearest = state.nodes.values().filter_map(|node| node.round_trip).min();
+        for node in state.nodes.values().filter(|node| node.round_trip.is_some()) {
+            *is_remote.entry(&node.member.zone).or_insert(true) &= node.is_a_region_beyond(nearest);
+        }
+        let remote = state.nodes.values().filter(|node| is_remote.get(&node.member.zone) == Some(&true));
+        remote.map(|node| node.member.id).collect()
+    }
+
     /// Whether this node has listened for long enough to know of every node that is up, and of every node that is
     /// down but whose shards should not be moved yet.
     pub(crate) fn is_settled(&self) -> bool {

@@ -21,6 +21,11 @@ pub trait Relays: Send + Sync + 'static {
         false
     }
 
+    /// Those that are known to be in another region.
+    fn remote_nodes(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
+
     /// Carries the messages of [`Relay::link`], in order. It fails soon if the node is dead, paused or cut off.
     fn link(
         &self,

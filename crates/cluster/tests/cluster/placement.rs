@@ -555,6 +555,19 @@ async fn only_a_store_that_is_always_further_than_the_leader_is_beyond_the_sourc
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_zone_is_remote_only_if_all_its_stores_are_far() {
+    let world = World::default();
+    let _stores = [0, 1, 2, 3].map(|id| world.with(Some(id / 2), None).store(id));
+    let cluster = world.serve();
+    sleep(2 * SECOND).await;
+    world.network.lock().far = vec![1, 2, 3];
+    for _ in 0..4 {
+        Store::health(&cluster).await;
+    }
+    assert_eq!(sv_ports::Relays::remote_nodes(&cluster), [2, 3].map(NodeId));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_with_no_copy_in_its_zone_learns_to_avoid_a_far_one() {
     let (world, stores, cluster) = World::with_stores(3).await;
     world.network.lock().far = vec![1];

@@ -109,7 +109,8 @@ impl Edge {
     }
 
     fn tick(&self) {
-        let mut placement = self.placement.lock();
+        let (remote, mut placement) = (self.relays.remote_nodes(), self.placement.lock());
+        placement.remote = remote;
         placement.judge_nodes();
         placement.settle();
         let standbys: usize = placement.nodes.values().map(|it| it.link.standbys.load(Relaxed)).sum();

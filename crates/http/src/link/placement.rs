@@ -4,9 +4,9 @@
 //! the edge's zone if any is. So a zone's edges choose alike, a user's queries share their views, and a node that comes or
 //! goes moves only its own share. A node that is nearly full, while another has room, loses some [weight](super::weight).
 //!
-//! A conversation that lasts has a standby on the node that would get it next. Whatever the reason for a move, it is offered
-//! to that standby, and stays where it is until the worker there has room. So a needless move delays nobody, and no node
-//! is filled faster than it can take.
+//! A conversation that lasts has a standby, if possible on the node that another zone's edges would choose for it. Its
+//! subscriptions are often there already. Whatever the reason for a move, it is offered to a standby, and stays where it is
+//! until the worker there has room. So a needless move delays nobody, and no node is filled faster than it can take.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
@@ -121,6 +121,8 @@ pub struct Placement {
     /// The latest of which any node has told the edge.
     pub history: SourceHistory,
     pub has_standbys: bool,
+    /// The nodes of other regions.
+    pub remote: Vec<NodeId>,
     /// The nodes that are in the best condition, and when that last changed.
     best: Vec<NodeId>,
     changed: Option<Instant>,
@@ -139,9 +141,17 @@ pub struct Placement {
 impl Placement {
     /// The first choice for the hash, apart from one node.
     pub fn next_for(&self, hash: u64, except: Option<NodeId>) -> Option<&ServeNode> {
+        self.choose(hash, except, true)
+    }
+
+    /// `is_near` says whether it should be in the edge's zone, or in another one of the region.
+    fn choose(&self, hash: u64, except: Option<NodeId>, is_near: bool) -> Option<&ServeNode> {
         let others =
             self.best.iter().filter(|node| Some(**node) != except).filter_map(|node| self.nodes.get(node));
-        others.max_by_key(|it| (it.may_answer, it.is_near, it.weight.apply(it.link.node.score(hash))))
+        others.max_by_key(|it| {
+            let is_in_region = it.is_near || !self.remote.contains(&it.link.node);
+            (it.may_answer, is_in_region, it.is_near == is_near, it.weight.apply(it.link.node.score(hash)))
+        })
     }
 
     pub fn is_usable(&self, link: &Link) -> bool {
@@ -271,7 +281,14 @@ impl Placement {
         let (Role::Lasting(standby), node) = (inbox.role(), inbox.link.node) else { return false };
         let must_go = !self.is_usable(&inbox.link);
         let is_placed = self.next_for(inbox.hash, None).is_none_or(|first| first.link.node == node);
-        let wanted = self.next_for(inbox.hash, Some(node)).filter(|_| self.has_standbys || !is_placed);
+        // A node in trouble is left for the standby that there is, since that has the subscriptions.
+        let ready = standby.as_ref().map(|it| it.link.node);
+        let wanted = match ready.filter(|it| !self.best.contains(&node) && self.best.contains(it)) {
+            Some(ready) => self.nodes.get(&ready),
+            None => {
+                self.choose(inbox.hash, Some(node), !is_placed).filter(|_| self.has_standbys || !is_placed)
+            }
+        };
         let is_leaving =
             |it: &Inbox| self.nodes.get(&it.link.node).is_none_or(|it| it.condition == Condition::Leaving);
         match (wanted, standby) {

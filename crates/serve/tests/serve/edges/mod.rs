@@ -4,6 +4,7 @@ mod clients;
 mod queue;
 mod takeover;
 mod withdrawals;
+mod zones;
 
 use std::sync::Arc;
 use std::time::Duration;
