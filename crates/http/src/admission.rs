@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::access::crossing::{Crossings, check_outside};
 use crate::access::holder::Holder;
-use crate::access::newcomers::PrimaryConfirmed;
+use crate::access::newcomers::{Asking, PrimaryConfirmed};
 use crate::access::offset_age::OffsetAges;
 use crate::access::quota::{Meter, Quotas};
 use crate::access::term::{Consent, Lapse, Terms};
@@ -97,10 +97,27 @@ impl Admission {
         &self,
         subscription: &Subscription,
         holder: Option<&Holder>,
-        asked: tokio::time::Instant,
+        asked: Asking,
     ) -> Result<(), Refusal> {
         let (Some(holder), epoch) = (holder, subscription.identity().epoch) else { return Ok(()) };
-        Box::pin(self.primary_confirmed.pass_source(&self.serve, epoch, (holder.issued_at, asked))).await
+        Box::pin(self.primary_confirmed.pass_source(&self.serve, epoch, (holder.issued_at, asked)))
+            .await
+            .map(drop)
+    }
+
+    /// Has the wait of [`Admission::await_source`] before the shape is looked up, while the client holds no turn. That call
+    /// is still needed, but waits again only if the source's history has changed since.
+    pub async fn await_source_first(
+        &self,
+        holder: Option<&Holder>,
+        asked: Asking,
+    ) -> Result<Asking, Refusal> {
+        let Some((holder, epoch)) = holder.zip(self.serve.epoch()) else { return Ok(asked) };
+        self.serve.health()?;
+        match self.primary_confirmed.pass_source(&self.serve, epoch, (holder.issued_at, asked)).await {
+            Err(refusal) if refusal == Refusal::overtaken() => Ok(asked),
+            outcome => outcome,
+        }
     }
 
     /// The checks of an offset that admission leaves out: its handle's seal, its age, and any lapse of access.
@@ -172,7 +189,7 @@ impl Admission {
             Err(_) => return Ok(false),
         };
         if subscription.plan().has_clients_time() {
-            _ = grant.time_filter.set(grant.user.hold_time_filter(&subscription)?);
+            _ = grant.time_filter.set(grant.user.hold_time_filter(&subscription)?.into());
         }
         Ok(subscription.is_live())
     }

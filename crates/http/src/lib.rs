@@ -21,6 +21,7 @@ mod access;
 mod admission;
 mod channel;
 mod config;
+mod detached;
 mod electric;
 mod link;
 mod pages;

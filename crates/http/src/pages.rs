@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::access::quota::Meter;
 use crate::access::quota::User;
+use crate::detached::detach;
 use crate::shared_rows::{SharedRows, are_worth_sharing};
 use crate::stream::framer::{Framer, PIECE_BYTES};
 use crate::transport::body::Body;
@@ -261,13 +262,12 @@ impl PageReader {
         if let Some(user) = &self.user {
             subscription.act_for(user.number);
         }
-        let read = tokio::spawn(async move {
+        let read = detach(async move {
             let page = subscription.first_sync(at, after).await;
             drop(reading);
             page.map(|page| (page, memory))
         });
-        let (page, mut memory) =
-            read.await.unwrap_or(Err(Refusal::Unavailable("this node is shutting down")))?;
+        let (page, mut memory) = read.outcome().await??;
         let bytes: usize = page.rows.iter().map(|row| row.encoded().len()).sum();
         drop(memory.split(memory.num_permits().saturating_sub(bytes)));
         Ok((page, memory))

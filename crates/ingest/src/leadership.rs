@@ -47,8 +47,9 @@ const STANDSTILL: Duration = Duration::from_millis(1500);
 const HEAD_INTERVAL: Duration = Duration::from_millis(10);
 /// New streams wait for the visible head, so it is read more often than that while fewer nodes than this want it.
 const HEAD_CROWD: u32 = 10;
-/// The requests of one screen come a moment apart, and the second must not wait for a whole interval.
-const PRIMARY_CHECK_BURST: u32 = 40;
+/// People sign in in waves, and the requests of one screen come a moment apart. So the interval holds only on average, over
+/// half a minute.
+const PRIMARY_CHECK_BURST: u32 = 600;
 /// The stream has this long to reach a head by itself.
 const HEAD_PATIENCE: Duration = Duration::from_millis(500);
 /// The same for the visible head.

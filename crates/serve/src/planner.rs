@@ -81,12 +81,14 @@ pub(crate) struct Planner {
     node: Arc<Node>,
     /// Each shape that is being planned has a clone.
     under_way: Arc<()>,
+    plans_from_templates: metrics::Counter,
 }
 
 impl Planner {
     pub fn new(node: Arc<Node>) -> Planner {
         let templates = Mutex::new(Templates::new(node.config.account.clone()));
-        Planner { templates, node, under_way: Arc::default() }
+        let plans_from_templates = metrics::counter!("sharedview_plans_total", "from" => "template");
+        Planner { templates, node, under_way: Arc::default(), plans_from_templates }
     }
 
     /// Subscribes on the best access paths whose hash is not among the `unreadable`.
@@ -120,7 +122,7 @@ impl Planner {
             metrics::counter!("sharedview_plans_total", "from" => "planner").increment(1);
             return Box::pin(self.plan_afresh((shape, kept), unreadable)).await;
         };
-        metrics::counter!("sharedview_plans_total", "from" => "template").increment(1);
+        self.plans_from_templates.increment(1);
         if cfg!(debug_assertions) {
             Box::pin(self.compare_with_planning(shape, epoch, &planned)).await;
         }

@@ -370,23 +370,6 @@ impl LoadedShapes {
     }
 }
 
-/// Counts a request, or a query on a channel, among the clients of its shape until it is dropped.
-pub(crate) struct CountedClient(metrics::Gauge);
-
-impl CountedClient {
-    pub fn of(shape: &str) -> CountedClient {
-        let clients = metrics::gauge!("sharedview_shape_clients", "shape" => shape.to_owned());
-        clients.increment(1);
-        CountedClient(clients)
-    }
-}
-
-impl Drop for CountedClient {
-    fn drop(&mut self) {
-        self.0.decrement(1);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

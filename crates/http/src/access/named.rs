@@ -1,6 +1,7 @@
 //! Named shapes: the operator writes the SQL, and a token or a request gives values. A request may narrow the result.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use hyper::StatusCode;
 use serde::Deserialize;
@@ -60,6 +61,16 @@ pub struct NamedShape {
     definition: Definition,
     window: Option<Window>,
     requests: RequestLimit,
+    clients: OnceLock<metrics::Gauge>,
+}
+
+/// Counts a request, or a query on a channel, among the clients of its shape until it is dropped.
+pub(crate) struct CountedClient(metrics::Gauge);
+
+impl Drop for CountedClient {
+    fn drop(&mut self) {
+        self.0.decrement(1);
+    }
 }
 
 impl NamedShape {
@@ -71,7 +82,12 @@ impl NamedShape {
         let requests = definition.max_requests.map_or(Semaphore::MAX_PERMITS, |most| most as usize);
         let window =
             Window::new(definition.order_by.clone(), definition.limit.map(|it| it.to_string()).as_deref())?;
-        let named = NamedShape { definition, window, requests: RequestLimit::new(requests) };
+        let named = NamedShape {
+            definition,
+            window,
+            requests: RequestLimit::new(requests),
+            clients: OnceLock::new(),
+        };
         named.check()?;
         Ok(named)
     }
@@ -160,6 +176,14 @@ impl NamedShape {
 
     pub(crate) async fn enter(&self) -> Result<OwnedSemaphorePermit, Problem> {
         self.requests.enter("requests for this shape").await
+    }
+
+    pub(crate) fn count_client(&self, name: &str) -> CountedClient {
+        let clients = self
+            .clients
+            .get_or_init(|| metrics::gauge!("sharedview_shape_clients", "shape" => name.to_owned()));
+        clients.increment(1);
+        CountedClient(clients.clone())
     }
 
     pub fn relations(&self) -> &BTreeMap<String, Relation> {

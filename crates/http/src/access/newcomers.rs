@@ -32,6 +32,16 @@ struct Pass {
     position: Position,
 }
 
+/// When a new stream was asked for, and the wait for the source that it has had since, if any.
+#[derive(Clone, Copy)]
+pub struct Asking(Instant, Option<Pass>);
+
+impl Asking {
+    pub fn since(asked: Instant) -> Asking {
+        Asking(asked, None)
+    }
+}
+
 #[derive(Default)]
 pub struct PrimaryConfirmed {
     /// When this node last had the primary confirmed, in seconds since 1970.
@@ -49,18 +59,18 @@ impl PrimaryConfirmed {
         &self,
         serve: &Serve,
         epoch: Epoch,
-        (let_in_at, asked): (Option<u32>, Instant),
-    ) -> Result<(), Refusal> {
+        (let_in_at, Asking(asked, own)): (Option<u32>, Asking),
+    ) -> Result<Asking, Refusal> {
         let (now, began, incarnation) =
             (seconds_since_1970(), Instant::now(), || serve.catalog().lineage.current());
         let is_new = let_in_at.is_none_or(|it| it >= self.at.load(Ordering::Relaxed).min(now));
-        let earlier = self.passes.lock()[usize::from(is_new)];
-        if let Some(pass) = earlier.filter(|it| asked < it.began && it.epoch == epoch)
+        let earlier = own.or_else(|| self.passes.lock()[usize::from(is_new)].filter(|it| asked < it.began));
+        if let Some(pass) = earlier.filter(|it| it.epoch == epoch)
             && pass.incarnation == incarnation()
             && serve.reach(epoch, pass.position).await.is_ok()
             && pass.incarnation == incarnation()
         {
-            return Ok(());
+            return Ok(Asking(asked, Some(pass)));
         }
         let before = incarnation();
         if is_new {
@@ -70,9 +80,10 @@ impl PrimaryConfirmed {
             serve.pass_source(epoch).await?;
         }
         let pass = Pass { began, epoch, incarnation: before, position: serve.frontier() };
-        if (serve.epoch(), incarnation()) == (Some(epoch), before) {
-            self.passes.lock()[..=usize::from(is_new)].fill(Some(pass));
+        let pass = ((serve.epoch(), incarnation()) == (Some(epoch), before)).then_some(pass);
+        if pass.is_some() {
+            self.passes.lock()[..=usize::from(is_new)].fill(pass);
         }
-        Ok(())
+        Ok(Asking(asked, pass))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -15,6 +15,7 @@ use sv_serve::{Refusal, Subscription};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 
+use crate::detached::detach;
 use crate::transport::problem::Problem;
 
 /// The period of the limits that are rates. It is about as long as a subscription outlives its last client.
@@ -273,18 +274,18 @@ struct RecentShape {
 struct HeldFilter {
     id: ShapeId,
     bytes: usize,
-    requests: Weak<FilterHold>,
+    holds: u32,
     /// When it was last known to be in use.
     used: Instant,
 }
 
-/// All of a user's open requests for one query share this.
+/// Each of a user's open requests for a query has one.
 pub struct FilterHold(Arc<User>, ShapeId);
 
 impl Drop for FilterHold {
     fn drop(&mut self) {
         if let Some(held) = self.0.recent.lock().filters.iter_mut().find(|it| it.id == self.1) {
-            held.used = Instant::now();
+            (held.holds, held.used) = (held.holds - 1, Instant::now());
         }
     }
 }
@@ -347,29 +348,24 @@ impl User {
         self: &Arc<Self>,
         id: ShapeId,
         bytes: impl FnOnce() -> usize,
-    ) -> Result<Arc<FilterHold>, Problem> {
+    ) -> Result<FilterHold, Problem> {
         let (filters, now) = (&mut self.recent.lock().filters, Instant::now());
-        filters.retain(|it| it.used + WINDOW > now || it.requests.strong_count() > 0);
+        filters.retain(|it| it.holds > 0 || it.used + WINDOW > now);
         let place = filters.iter().position(|it| it.id == id).unwrap_or(filters.len());
         if place == filters.len() {
             let taken: usize = filters.iter().map(|it| it.bytes).sum();
             if self.limits.filter_bytes_per_user.is_some_and(|most| taken >= most) {
                 return Err(too_many("long filters or time filters from this user (filter_bytes_per_user)"));
             }
-            filters.push(HeldFilter { id, bytes: bytes(), requests: Weak::new(), used: now });
+            filters.push(HeldFilter { id, bytes: bytes(), holds: 0, used: now });
         }
-        let held = &mut filters[place];
-        let hold = held.requests.upgrade().unwrap_or_else(|| Arc::new(FilterHold(self.clone(), id)));
-        held.requests = Arc::downgrade(&hold);
-        Ok(hold)
+        filters[place].holds += 1;
+        Ok(FilterHold(self.clone(), id))
     }
 
     /// Makes the user pay for a subscription in which they compare the time. Queries that differ only in their other
     /// constants have one plan, and so count once.
-    pub fn hold_time_filter(
-        self: &Arc<Self>,
-        subscription: &Subscription,
-    ) -> Result<Arc<FilterHold>, Problem> {
+    pub fn hold_time_filter(self: &Arc<Self>, subscription: &Subscription) -> Result<FilterHold, Problem> {
         let new = || {
             let user = Arc::downgrade(self);
             Tab::new(move |bytes| user.upgrade().into_iter().for_each(|user| user.charge_ticks(bytes)))
@@ -516,7 +512,7 @@ impl Meter {
         let on_the_tab = account.clone();
         let deposit = self.user.limits.source_bytes_per_user.as_u64() as f64 * DEPOSIT_BUDGETS;
         let read = read(Some(Tab::with_deposit(deposit.ceil() as u64, move |bytes| on_the_tab.add(bytes))));
-        let metered = tokio::spawn(async move {
+        let metered = detach(async move {
             let outcome = read.await;
             account.add(subscription.take_source_bytes());
             let mut budgets = account.end_read();
@@ -535,7 +531,7 @@ impl Meter {
             drop(recent);
             outcome
         });
-        metered.await.unwrap_or(Err(Refusal::Unavailable("this node is shutting down")))
+        metered.outcome().await?
     }
 }
 

@@ -16,7 +16,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::holder::Holder;
-use super::in_force::{CountedClient, ShapesInForce};
+use super::in_force::ShapesInForce;
+use super::named::CountedClient;
 use super::parameters::Parameters;
 use super::quota::{FilterHold, Limits, Quotas, ShapeId, User};
 use super::secret::{HttpSecret, LINE_ENDS};
@@ -49,7 +50,7 @@ pub struct Permit {
     pub expiry: Instant,
     permits: SmallVec<[OwnedSemaphorePermit; 2]>,
     counted: Option<CountedClient>,
-    filter: Option<Arc<FilterHold>>,
+    filter: Option<FilterHold>,
 }
 
 /// A token or a ticket that has opened a shape.
@@ -141,7 +142,7 @@ impl Access {
             permit.filter = Some(user.hold_filter(ShapeId(holder.shape()), || shape.footprint())?);
         }
         permit.permits.push(named.enter().await?);
-        permit.counted = Some(CountedClient::of(name));
+        permit.counted = Some(named.count_client(name));
         Ok(opened)
     }
 

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::frames::NodeFrame;
 use crate::access::holder::{Holder, sealed};
+use crate::access::newcomers::Asking;
 use crate::access::quota::Meter;
 use crate::access::warrant::Grant;
 use crate::admission::Admission;
@@ -28,7 +29,7 @@ pub fn use_http() -> Problem {
 /// Takes a shape's rows from its admission to the session, which sends them before anything else of that shape.
 pub struct FirstPage {
     id: ShapeId,
-    asked: Instant,
+    pub asked: Instant,
     frame: Mutex<Option<NodeFrame>>,
 }
 
@@ -45,7 +46,7 @@ impl FirstPage {
     pub async fn read(
         &self,
         admission: &Admission,
-        (asked @ Asked { shape, .. }, client): (&Asked<'_>, &Resumption),
+        (asked @ Asked { shape, .. }, client, asking): (&Asked<'_>, &Resumption, Asking),
         (holder, grant): (Option<&Holder>, Option<&Grant>),
     ) -> Result<Admitted, Problem> {
         let meter = &match grant {
@@ -53,7 +54,7 @@ impl FirstPage {
             None => None,
         };
         let respond = |subscription: Subscription, handle| async move {
-            admission.await_source(&subscription, holder, self.asked).await?;
+            admission.await_source(&subscription, holder, asking).await?;
             admission.earliest_offset(&subscription, grant);
             // A migration's catalog arrives before its rows, and the schema must match the rows.
             admission.serve.between_transactions().await?;

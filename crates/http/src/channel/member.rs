@@ -9,13 +9,14 @@ use sv_serve::{
     Subscription,
 };
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::first_page::FirstPage;
 use super::queueing::open_in_turn;
 use crate::access::holder::Holder;
+use crate::access::newcomers::Asking;
 use crate::access::warrant::{Grant, Warrant};
 use crate::admission::{Admission, confirm};
+use crate::detached::detach;
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
 use crate::transport::request_log;
@@ -126,19 +127,20 @@ impl ChannelShape for Member {
                 None => Position::default(),
             };
             if let Some(page) = first_page {
+                let asking = admission.await_source_first(holder.as_ref(), Asking::since(page.asked)).await?;
                 // Reading takes turns and memory that others wait for, and a channel is not polled while its client does not read.
-                let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+                let reading = detach(async move {
                     let shape = kept.shape();
                     let asked = Asked::kept_as(&admission.serve, &shape, kept);
-                    let read =
-                        || page.read(&admission, (&asked, &client), (holder.as_ref(), grant.as_deref()));
+                    let read = || {
+                        page.read(&admission, (&asked, &client, asking), (holder.as_ref(), grant.as_deref()))
+                    };
                     let began = Instant::now();
                     let admitted = open_in_turn(&admission.serve, || admission.serve.replanning(read)).await;
                     request_log::answered(&shape, began.elapsed());
                     admitted
-                }));
-                let admitted =
-                    reading.await.unwrap_or(Err(Problem::Unavailable("this node is shutting down")));
+                });
+                let admitted = reading.unless_dropped().await?;
                 return Ok(admitted?.joining_from(earliest));
             }
             let shape = kept.shape();

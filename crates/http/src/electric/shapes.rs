@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::access::cipher::Cipher;
 use crate::access::holder::sealed;
+use crate::access::newcomers::Asking;
 use crate::access::quota::Meter;
 use crate::access::warrant::Grant;
 use crate::admission::{Admission, check_expiry, confirm};
@@ -195,7 +196,8 @@ impl Shapes {
                 checked
             }
             _ => {
-                Box::pin(self.admission.await_source(subscription, holder, self.asked)).await?;
+                Box::pin(self.admission.await_source(subscription, holder, Asking::since(self.asked)))
+                    .await?;
                 // A holder has just waited for the source.
                 if continuation.holder.is_none() && !Box::pin(self.serve.await_backlog()).await? {
                     return Err(HELD_UP);

@@ -101,11 +101,12 @@ impl<S: ChannelShape> Channel<S> {
         let (serve, (slots, resting, floor, owes_checkpoint)) = (serve.clone(), Default::default());
         let wakeup = Wakeup::new(serve.front().channels.fetch_add(1, Relaxed));
         let history = serve.front().registry.read().history();
+        let paths_checked = Some(serve.front().registry.read().catalog_since);
         let (cursor, reaching_cursor, was_behind) = Default::default();
         Ok(Channel {
             starts: serve.front().witnesses.starts(),
             waits: Waits::default(),
-            paths_checked: None,
+            paths_checked,
             old_witness: None,
             last_witness: None,
             last_checkpoint: Position::default(),

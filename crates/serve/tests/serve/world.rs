@@ -30,6 +30,7 @@ pub struct Inner {
     /// How much longer one takes in the lane of resumes.
     pub resume_delay: Duration,
     pub reads: usize,
+    pub head_readings: usize,
     pub move_reads: usize,
     pub commit_reads: usize,
     /// Those that the store has.
@@ -355,7 +356,9 @@ impl Ingest for World {
     }
 
     async fn head(&self) -> Result<Position, IngestError> {
-        Ok(self.0.lock().database.position)
+        let mut inner = self.0.lock();
+        inner.head_readings += 1;
+        Ok(inner.database.position)
     }
 
     async fn head_of_primary(&self) -> Result<(Position, Option<SourceHistory>), IngestError> {
