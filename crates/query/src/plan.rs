@@ -1,8 +1,9 @@
 //! A plan, which is all that the rest of the engine knows about a query.
 
+use std::any::Any;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::Serialize;
 use sv_expr::{Evaluator, Expr, Filter, Op, passes};
@@ -57,6 +58,7 @@ pub struct Plan {
     /// Whether [`Plan::has_clients_time`] holds without the relations.
     pub(crate) is_timed_by_client: bool,
     pub(crate) dependencies: Dependencies,
+    pub(crate) memo: OnceLock<Box<dyn Any + Send + Sync>>,
 }
 
 impl Plan {
@@ -68,6 +70,11 @@ impl Plan {
     }
 
     pub const OUTER: SelectId = 0;
+
+    /// What the protocol works out once from a plan, for all its clients. Every caller must ask for the same type.
+    pub fn memo<T: Any + Send + Sync>(&self, make: impl FnOnce(&Plan) -> T) -> &T {
+        self.memo.get_or_init(|| Box::new(make(self))).downcast_ref().expect("a plan has one memo")
+    }
 
     /// Whether either plan can be run in place of the other, with the other's constants.
     pub fn is_same_as(&self, other: &Plan) -> bool {
@@ -93,6 +100,7 @@ impl Plan {
             tables: _,
             is_timed_by_client: _,
             dependencies: _,
+            memo: _,
         } = self;
         *aggregate == other.aggregate
             && (digest, version, since, columns, window, replica, selects, uses_collation_report, charge)

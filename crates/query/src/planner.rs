@@ -152,6 +152,7 @@ pub fn plan(
             charge,
             relations: Vec::new(),
             dependencies,
+            memo: Default::default(),
         },
         params,
     ))

@@ -10,10 +10,11 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use sv_model::{Position, Witness};
 use sv_query::{Plan, Shape};
-use sv_serve::{Checkpoint, Handle, PerPlan, Refusal, ShapeId};
+use sv_serve::{Checkpoint, Handle, Refusal, ShapeId};
 
 use crate::link::orders::Start;
 use crate::stream::handle;
+use crate::stream::layout::Layout;
 use crate::stream::offset::{self, Offset};
 use crate::stream::schema::{schema, with_rule};
 use crate::stream::text::Text;
@@ -204,8 +205,10 @@ impl NodeFrame {
         (shape, plan): (&Shape, &Arc<Plan>),
         messages: &[u8],
     ) -> NodeFrame {
-        static SCHEMAS: PerPlan<Arc<str>> = PerPlan::new(|plan| schema(plan, true).into());
-        let (handle, schema) = (handle::text(handle), with_rule(&SCHEMAS.get(plan), shape, plan));
+        let (handle, schema) = (
+            handle::text(handle),
+            with_rule(Layout::of(plan).schema.get_or_init(|| schema(plan, true)), shape, plan),
+        );
         let start =
             format!(r#"{{"type":"page","id":{id},"handle":"{handle}","offset":"{offset}","schema":{schema}"#);
         NodeFrame::Text([start.as_bytes(), br#","messages":"#, messages, b"}"].concat())

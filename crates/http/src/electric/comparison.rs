@@ -24,7 +24,7 @@ use super::page_start::{FoundPage, KnownCursors, PageStart};
 use crate::access::quota::Meter;
 use crate::pages::PageReader;
 use crate::stream::framer::{Format, Framer, PIECE_BYTES};
-use crate::stream::message::sent_columns;
+use crate::stream::layout::sent_columns;
 use crate::stream::offset::Offset;
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;

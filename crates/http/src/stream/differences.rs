@@ -12,7 +12,8 @@ use sv_model::{Cells, Key, Row};
 use sv_query::{Aggregate, Difference, Fold, Grouping, Part, Plan};
 use sv_serve::{Encoding, Event, Operation, Relation};
 
-use super::message::{ELECTRIC, ORDERED_BASE64, write_key_text, write_string};
+use super::escapes::write_string;
+use super::message::{ELECTRIC, ORDERED_BASE64, write_key_text};
 use super::runs::Run;
 
 /// Where an event keeps the [inputs](Aggregate::inputs) of its old row and its new one. It is empty if they have none.

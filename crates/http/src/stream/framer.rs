@@ -8,6 +8,7 @@ use sv_query::Plan;
 use sv_serve::{Event, Feed, Refusal, Snapshot};
 
 use crate::stream::differences::{self, Differences};
+use crate::stream::layout::Layout;
 use crate::stream::lift::Lift;
 use crate::stream::schema::relations;
 pub use crate::stream::text::PIECE_BYTES;
@@ -230,7 +231,9 @@ impl Framer {
         if !self.plan.relations.is_empty() {
             self.begin_message();
             self.piece.extend_from_slice(br#"{"headers":{"control":"relations","relations":"#);
-            self.piece.extend_from_slice(relations(&self.plan).as_bytes());
+            self.piece.extend_from_slice(
+                Layout::of(&self.plan).relations.get_or_init(|| relations(&self.plan)).as_bytes(),
+            );
             self.end_message(b"}}");
         }
     }

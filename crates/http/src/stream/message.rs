@@ -9,6 +9,9 @@ use sv_model::{Cell, Row, Slot};
 use sv_query::{Plan, ReplicaMode};
 use sv_serve::{Encoding, Event, Operation};
 
+use super::escapes::{write_key_part, write_string};
+use super::layout::Layout;
+
 /// Where an event keeps its message in Electric's format.
 pub const ELECTRIC: Encoding = Encoding(0);
 const LSN: &[u8] = br#","lsn":""#;
@@ -95,12 +98,8 @@ fn encode_change(plan: &Plan, Event { operation, candidate, .. }: &Event) -> Vec
     encoded
 }
 
-/// The key is `"schema"."table"/"first"/"second"`, with the separators doubled where they occur inside.
 fn write_key_and_value(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl Fn(Slot) -> bool) {
-    out.extend_from_slice(br#"{"key":""#);
-    write_key_part(out, plan.table.name.schema.as_bytes(), |byte| matches!(byte, b'.' | b'/'));
-    out.push(b'.');
-    write_key_part(out, plan.table.name.name.as_bytes(), |byte| matches!(byte, b'.' | b'/'));
+    out.extend_from_slice(&Layout::of(plan).start);
     for slot in &plan.table.primary_key {
         out.push(b'/');
         match row.get(*slot) {
@@ -112,25 +111,15 @@ fn write_key_and_value(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl
     write_object(out, plan, row, wanted);
 }
 
-fn write_key_part(out: &mut Vec<u8>, text: &[u8], separator: impl Fn(u8) -> bool) {
-    out.extend_from_slice(br#"\""#);
-    for part in text.split_inclusive(|byte| separator(*byte)) {
-        write_escaped(out, part);
-        out.extend(part.last().filter(|byte| separator(**byte)));
-    }
-    out.extend_from_slice(br#"\""#);
-}
-
 fn write_object(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl Fn(Slot) -> bool) {
     out.push(b'{');
     let start = out.len();
-    for column in sent_columns(plan).filter(|column| wanted(column.slot)) {
+    for (slot, name) in Layout::of(plan).columns().filter(|(slot, _)| wanted(*slot)) {
         if out.len() > start {
             out.push(b',');
         }
-        write_string(out, column.name.as_bytes());
-        out.push(b':');
-        match row.get(column.slot) {
+        out.extend_from_slice(name);
+        match row.get(slot) {
             Some(text) => write_string(out, text),
             None => out.extend_from_slice(b"null"),
         }
@@ -138,19 +127,10 @@ fn write_object(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl Fn(Slo
     out.push(b'}');
 }
 
-pub fn sent_columns(plan: &Plan) -> impl Iterator<Item = &sv_model::Column> {
-    let mut slots = plan.columns.iter().peekable();
-    plan.table.columns.iter().filter(move |column| slots.next_if_eq(&&column.slot).is_some())
-}
-
 fn write_headers(out: &mut Vec<u8>, plan: &Plan, operation: &str) {
     out.extend_from_slice(br#","headers":{"operation":""#);
     out.extend_from_slice(operation.as_bytes());
-    out.extend_from_slice(br#"","relation":["#);
-    write_string(out, plan.table.name.schema.as_bytes());
-    out.push(b',');
-    write_string(out, plan.table.name.name.as_bytes());
-    out.push(b']');
+    out.extend_from_slice(&Layout::of(plan).relation);
 }
 
 /// Gives a window's row a text by which a client can sort it, whatever the order's types and collations. The part before
@@ -181,26 +161,4 @@ pub fn write_key_text(out: &mut Vec<u8>, plan: &Plan, bytes: &[u8]) {
 
 pub fn write_number(out: &mut Vec<u8>, number: u64) {
     out.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
-}
-
-pub fn write_string(out: &mut Vec<u8>, text: &[u8]) {
-    out.push(b'"');
-    write_escaped(out, text);
-    out.push(b'"');
-}
-
-fn write_escaped(out: &mut Vec<u8>, text: &[u8]) {
-    let special = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
-    // With no early exit the compiler vectorises this, and nearly all text is plain.
-    if !text.iter().fold(false, |any, byte| any | special(*byte)) {
-        return out.extend_from_slice(text);
-    }
-    for &byte in text {
-        match byte {
-            b'"' | b'\\' => out.extend_from_slice(&[b'\\', byte]),
-            b'\n' => out.extend_from_slice(b"\\n"),
-            ..b' ' => out.extend_from_slice(format!("\\u{byte:04x}").as_bytes()),
-            _ => out.push(byte),
-        }
-    }
 }

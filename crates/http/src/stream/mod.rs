@@ -3,8 +3,10 @@
 
 pub mod cursor;
 mod differences;
+pub mod escapes;
 pub mod framer;
 pub mod handle;
+pub mod layout;
 pub mod lift;
 pub mod message;
 pub mod offset;

@@ -4,7 +4,7 @@ use serde_json::{Map, Value, json};
 use sv_model::{Column, Type, TypeKind};
 use sv_query::{Aggregate, AggregateFunction, Link, Plan, RelationPlan, Shape};
 
-use crate::stream::message::sent_columns;
+use crate::stream::layout::sent_columns;
 use crate::stream::rule::rule;
 
 /// Clients throw an error on a null in a `not_null` column, even inside an array, so arrays never get that

@@ -71,6 +71,7 @@ impl Plan {
             .into_iter()
             .for_each(|(table, slot)| _ = dependencies.on(table).read.insert(slot));
         let plan = Plan {
+            memo: Default::default(),
             digest,
             unlabelled_digest,
             version,
