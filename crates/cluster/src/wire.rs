@@ -58,10 +58,6 @@ pub enum NodeRequest {
     Silence,
     IngestHealth,
     StoreHealth,
-    /// An edge's message to a serve node. Only the HTTP layer understands it.
-    ToRelay(Bytes),
-    /// Opens a link. For as long as that lasts, the call's body goes on with `ToRelay`, and its replies with `Relay`.
-    FollowRelay,
     /// Asks which nodes' announcements are reaching the node.
     Hears,
     /// Asks the node to call that one.
@@ -96,7 +92,6 @@ impl NodeRequest {
         match self {
             NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.priority,
             NodeRequest::Fill(fill) => fill.priority,
-            NodeRequest::FollowRelay | NodeRequest::ToRelay(_) => Priority::Move,
             NodeRequest::CommitTimes(_) | NodeRequest::ChangeShapes(_) | NodeRequest::Describe(_) => {
                 Priority::Resume
             }

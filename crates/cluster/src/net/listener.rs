@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::future::ready;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -19,14 +18,15 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use sv_ports::{Priority, Reserved, Room};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::detours;
 use super::handshake::PeerSocket;
 use super::{CALL_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, Credentials, HTTP2_FRAME_BYTES, describe, messages};
+use super::{detours, link};
 use crate::wire::{MAX_FRAME_BYTES, MAX_REPLY_BYTES, NodeReply, NodeRequest, WireError, frame, frame_within};
 use crate::{ClusterNode, charges};
 
@@ -128,6 +128,12 @@ async fn authenticate(
 }
 
 async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>, rooms: Rooms) {
+    let mut socket = BufReader::with_capacity(1, socket);
+    match timeout(2 * PATIENCE, socket.fill_buf()).await {
+        Ok(Ok([link::PREFACE])) => return link::answer(socket.into_inner(), &node).await,
+        Ok(Ok(_)) => {}
+        _ => return,
+    }
     let service = service_fn(move |call: hyper::Request<Incoming>| {
         let (node, rooms) = (node.clone(), rooms.clone());
         async move {
@@ -135,15 +141,12 @@ async fn answer(socket: Box<dyn PeerSocket>, node: Arc<ClusterNode>, rooms: Room
                 tokio::spawn(detours::carry(call, node.roster.clone()));
                 stream::empty().boxed()
             } else {
-                let mut requests = messages(call.into_body(), MAX_FRAME_BYTES).boxed();
-                match requests.next().await.ok_or("the call is empty")? {
-                    Ok(NodeRequest::FollowRelay) => {
-                        let order = |request| {
-                            if let Ok(NodeRequest::ToRelay(it)) = request { Some(it) } else { None }
-                        };
-                        let orders = requests.scan((), move |(), request| ready(order(request)));
-                        node.link(orders.boxed()).map(|reply| frame_within(&reply, MAX_REPLY_BYTES)).boxed()
-                    }
+                match messages(call.into_body(), MAX_FRAME_BYTES)
+                    .boxed()
+                    .next()
+                    .await
+                    .ok_or("the call is empty")?
+                {
                     Ok(request) => frames(node, request, rooms),
                     Err(reason) => stream::iter([frame(&NodeReply::Unreadable(reason))]).boxed(),
                 }

@@ -6,6 +6,7 @@
 mod detours;
 mod dialer;
 mod handshake;
+mod link;
 mod listener;
 mod nats;
 mod offers;
