@@ -1,5 +1,6 @@
 //! The requests of Electric's protocol, once their caller has been authorised.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::comparison::Comparison;
 use super::exchange::Exchange;
+use super::polls::Polls;
 use super::reply::{Preferences, TICKET};
 use super::request::{Continuation, Mode};
 use crate::access::gate::{Authorized, Gate};
@@ -99,9 +101,16 @@ impl ShapeRequest {
     }
 
     /// The response keeps the request's permit until it has been sent.
-    pub async fn answer(self: Box<Self>, upstream: &Upstream) -> Result<Response, Problem> {
+    pub async fn answer(
+        self: Box<Self>,
+        upstream: &Upstream,
+        polls: &Arc<Polls>,
+    ) -> Result<Response, Problem> {
         let ShapeRequest { question, permit, ticket, drain } = *{ self };
-        let mut response = Exchange::ask(upstream, question, drain).await?;
+        let mut response = match question.continuation.mode {
+            Mode::LongPoll => polls.answer(upstream, question, drain).await?,
+            _ => Exchange::ask(upstream, question, drain).await?,
+        };
         if let Some(ticket) = ticket.filter(|_| response.status().is_success()) {
             response.headers_mut().insert(TICKET, ticket);
         }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use async_stream::try_stream;
+use bytes::Bytes;
 use futures::StreamExt;
 use hyper::StatusCode;
 use sv_model::{Position, planted};
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::request::Mode;
 use crate::link::call::Call;
 use crate::link::conversation::Heard;
-use crate::link::messages::{Head, Write};
+use crate::link::messages::{Head, Mark, Write};
 use crate::link::orders::{Order, Question};
 use crate::stream::handle;
 use crate::stream::offset::Offset;
@@ -32,9 +33,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(1600);
 
 pub struct Exchange {
     call: Call,
-    /// It is kept only where another node may be asked.
+    /// It is kept only where another node may be asked, or a later poll is compared with it.
     question: Option<Box<Question>>,
-    drain: Drain,
+    pub drain: Drain,
     has_drained: bool,
     is_events: bool,
     /// Whether the client has been sent the response's head.
@@ -44,24 +45,25 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    pub async fn ask(
+    async fn begin(
         upstream: &Upstream,
         mut question: Box<Question>,
         drain: Drain,
-    ) -> Result<Response, Refusal> {
+        keeps_question: bool,
+    ) -> Result<Exchange, Refusal> {
         upstream.edge().map_or(Ok(()), |edge| edge.health())?;
         question.reached =
             upstream.edge().filter(|_| question.continuation.mode == Mode::CatchUp).map(|it| it.reached());
         question.reached.take_if(|_| planted!("up-to-date-behind-the-edge"));
         let call = Call::place(upstream, question.warrant.placement()).await?;
-        let (mode, kept) = (question.continuation.mode, upstream.edge().map(|_| question.clone()));
+        let (mode, kept) = (question.continuation.mode, keeps_question.then(|| question.clone()));
         // Nobody would pay for what a standby read, so it must wait until the worker has read the same.
         if mode == Mode::LongPoll && question.warrant.bearer.is_none_or(|it| !it.is_metered) {
             call.stay();
         }
         call.send(Order::Answer(question));
         let is_events = mode == Mode::Events;
-        let mut exchange = Exchange {
+        Ok(Exchange {
             call,
             question: kept,
             drain,
@@ -69,7 +71,47 @@ impl Exchange {
             is_events,
             has_begun: false,
             retries: 0,
-        };
+        })
+    }
+
+    /// Opens an uncompressed event stream, which is then read by [`Exchange::transactions`]. It is `None` if that is refused.
+    pub async fn follow(upstream: &Upstream, question: Box<Question>, drain: Drain) -> Option<Exchange> {
+        let mut exchange = Exchange::begin(upstream, question, drain, true).await.ok()?;
+        let Heard::Head(head) = exchange.next(None).await.ok()? else { return None };
+        (head.status == StatusCode::OK).then(|| exchange.note_head(&head))?;
+        Some(exchange)
+    }
+
+    /// That of an exchange that [follows](Exchange::follow) a stream, with the stream's handle.
+    pub fn question(&self) -> &Question {
+        self.question.as_ref().expect("it follows a stream")
+    }
+
+    /// The next write, if that is whole transactions and their `up-to-date`. Otherwise the stream is of no more use.
+    pub async fn transactions(&mut self) -> Option<(Bytes, Mark)> {
+        loop {
+            match self.next(None).await.ok()? {
+                Heard::Write(Write { bytes, mark, .. })
+                    if mark.is_resumable() && !bytes.starts_with(b":") =>
+                {
+                    return Some((bytes, mark));
+                }
+                Heard::Head(head) if head.status == StatusCode::OK => {}
+                _ => return None,
+            }
+        }
+    }
+
+    pub fn has_write(&self) -> bool {
+        self.call.has_write()
+    }
+
+    pub async fn ask(
+        upstream: &Upstream,
+        question: Box<Question>,
+        drain: Drain,
+    ) -> Result<Response, Refusal> {
+        let mut exchange = Exchange::begin(upstream, question, drain, upstream.edge().is_some()).await?;
         let mut whole = None;
         loop {
             let (head, body) = match (exchange.next(None).await?, whole.take()) {
@@ -91,14 +133,18 @@ impl Exchange {
         }
     }
 
-    /// The link may write between the pieces, so they must reach the connection unchanged.
-    fn stream(mut self, head: &Head) -> Pieces {
+    fn note_head(&mut self, head: &Head) {
         self.has_begun = true;
         if let Some(question) = self.question.as_mut().filter(|_| self.is_events) {
             question.continuation.handle =
                 head.headers.get(HANDLE).and_then(|it| handle::parse(it.to_str().ok()?));
             self.call.stay();
         }
+    }
+
+    /// The link may write between the pieces, so they must reach the connection unchanged.
+    fn stream(mut self, head: &Head) -> Pieces {
+        self.note_head(head);
         let pieces = try_stream! {
             let outlet = OUTLET.try_with(Outlet::clone).ok();
             loop {

@@ -22,7 +22,7 @@ use crate::stream::schema::{schema, with_rule};
 use crate::transport::body::Body;
 use crate::transport::response::{HANDLE, JSON, NO_STORE, Response, mark_as_events, value};
 
-const OFFSET: HeaderName = HeaderName::from_static("electric-offset");
+pub const OFFSET: HeaderName = HeaderName::from_static("electric-offset");
 const SCHEMA: HeaderName = HeaderName::from_static("electric-schema");
 const CURSOR: HeaderName = HeaderName::from_static("electric-cursor");
 const UP_TO_DATE: HeaderName = HeaderName::from_static("electric-up-to-date");
@@ -79,7 +79,8 @@ impl Preferences {
 
 /// The rows or changes that take a client from the offset in its request to `offset`.
 pub struct Reply {
-    pub plan: Arc<Plan>,
+    /// A live response has no schema, and so needs none.
+    pub plan: Option<Arc<Plan>>,
     pub handle: Handle,
     pub offset: Offset,
     pub witness: Option<Witness>,
@@ -107,10 +108,10 @@ impl Reply {
         if continuation.mode == Mode::Events {
             mark_as_events(&mut headers);
         }
-        if continuation.mode == Mode::CatchUp {
+        if let Some(plan) = self.plan.as_ref().filter(|_| continuation.mode == Mode::CatchUp) {
             let tag = self.tag(continuation);
-            let schema = schema(&self.plan, continuation.offset == Offset::Start);
-            let schema = with_rule(&schema, shape, &self.plan);
+            let schema = schema(plan, continuation.offset == Offset::Start);
+            let schema = with_rule(&schema, shape, plan);
             let ticket = preferences.ticket_in_body.as_ref().map(|it| format!(r#""ticket":"{it}","#));
             if ticket.is_some() || preferences.schema_in_body && schema.len() > MAX_SHORT_SCHEMA_BYTES {
                 let start = format!(r#"{{{}"schema":{schema},"body":"#, ticket.unwrap_or_default());

@@ -151,7 +151,7 @@ impl Shapes {
             let (offset, up_to_date, body) =
                 self.page(handle, reader, Some(start), None, continuation, meter.clone()).await?;
             let (plan, witness) = (larger.plan().clone(), larger.witness(smaller.at).await?);
-            Ok(Reply { plan, handle, offset, witness, up_to_date, body })
+            Ok(Reply { plan: Some(plan), handle, offset, witness, up_to_date, body })
         };
         let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
         let answer = asked.admit(&client, respond).await;
@@ -277,7 +277,7 @@ impl Shapes {
         {
             handle = grant.holder.with_receipt(handle, &offset);
         }
-        Ok(Reply { plan: subscription.plan().clone(), handle, offset, witness, up_to_date, body })
+        Ok(Reply { plan: Some(subscription.plan().clone()), handle, offset, witness, up_to_date, body })
     }
 
     /// Answers with one page of a first sync. If that is the only page, it is current and says `up-to-date`. A

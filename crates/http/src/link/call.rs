@@ -52,6 +52,10 @@ impl Call {
         self.current.next(outlet).await
     }
 
+    pub fn has_write(&self) -> bool {
+        self.current.has_write()
+    }
+
     pub fn mark(&self) -> Mark {
         self.current.0.mark()
     }

@@ -286,6 +286,11 @@ impl Conversation {
         self.0.state.lock().mark = mark;
     }
 
+    /// Whether [`Conversation::next`] has a write ready.
+    pub fn has_write(&self) -> bool {
+        matches!(self.0.state.lock().queue.front(), Some(Heard::Write(_)))
+    }
+
     /// Lends the outlet, which must have been flushed, for as long as it waits. It is cancel-safe.
     pub async fn next(&self, outlet: Option<&Outlet>) -> Heard {
         struct Loan<'a>(&'a Inbox);

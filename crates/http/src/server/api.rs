@@ -22,6 +22,7 @@ use crate::channel::post::Post;
 use crate::channel::websocket::Upgrade;
 use crate::config::Config;
 use crate::electric::endpoint::{self, ShapeRequest};
+use crate::electric::polls::Polls;
 use crate::electric::reply::Preferences;
 use crate::transport::body::Body;
 use crate::transport::browsers;
@@ -88,6 +89,7 @@ pub struct Api {
     pub leaving: AtomicBool,
     pub node: Arc<dyn Node>,
     serving: OnceLock<(Upstream, Arc<dyn Ingest>)>,
+    polls: Arc<Polls>,
     six_connections_warning: Once,
 }
 
@@ -139,9 +141,9 @@ pub enum Routed {
 
 impl Api {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> Api {
-        let (leaving, serving) = Default::default();
+        let (leaving, serving, polls) = Default::default();
         let gate = Gate::new(config, access);
-        Api { gate, leaving, node, serving, six_connections_warning: Once::new() }
+        Api { gate, leaving, node, serving, polls, six_connections_warning: Once::new() }
     }
 
     /// Keeps the record that `max_offset_age` needs, if that is set. It never returns.
@@ -178,7 +180,7 @@ impl Api {
 
     pub async fn answer(&self, request: Box<ShapeRequest>) -> Response {
         finish(match self.serving() {
-            Ok((upstream, _)) => request.answer(upstream).await,
+            Ok((upstream, _)) => request.answer(upstream, &self.polls).await,
             Err(problem) => Err(problem),
         })
     }

@@ -47,6 +47,7 @@ fn clients_cannot_tell_an_edge_from_a_single_process() {
     let modules = [
         "messages",
         "streams",
+        "polls",
         "channels",
         "snapshots",
         "newcomers",

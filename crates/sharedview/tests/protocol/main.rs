@@ -19,6 +19,7 @@ mod messages;
 mod mistakes;
 mod old_primary;
 mod operations;
+mod polls;
 mod program;
 mod proxies;
 mod relays;
