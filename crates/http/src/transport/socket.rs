@@ -14,7 +14,6 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Sleep, sleep};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
@@ -28,7 +27,7 @@ const BACKLOG: i32 = 32_768;
 const HIGHEST_DESCRIPTOR: u64 = 1 << 18;
 /// An anonymous connection is read this much at a time. Hyper reads a body ahead of whoever handles it, and the caller
 /// would be closed for the memory that longer reads take while its credentials are being checked.
-const ANONYMOUS_READ_BYTES: usize = 4096;
+pub const ANONYMOUS_READ_BYTES: usize = 4096;
 
 /// Binds the listener. Accepted sockets inherit its options.
 pub fn listen(address: SocketAddr, lease: Duration) -> io::Result<TcpListener> {
@@ -110,25 +109,15 @@ fn count_stall(error: io::Error) -> io::Error {
     error
 }
 
-/// Reads no more than an anonymous connection may send at a time, and returns how much that was.
-pub fn poll_short_read(
-    from: &mut (impl AsyncRead + Unpin),
-    cx: &mut Context<'_>,
-    into: &mut ReadBuf,
-) -> Poll<io::Result<usize>> {
-    let mut part = ReadBuf::new(into.initialize_unfilled_to(into.remaining().min(ANONYMOUS_READ_BYTES)));
-    ready!(Pin::new(from).poll_read(cx, &mut part))?;
-    let length = part.filled().len();
-    into.advance(length);
-    Poll::Ready(Ok(length))
-}
-
 impl AsyncRead for ClientSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         if !self.caller.is_anonymous() {
             return Pin::new(&mut self.stream).poll_read(cx, into).map_err(count_stall);
         }
-        let length = ready!(poll_short_read(&mut self.stream, cx, into)).map_err(count_stall)?;
+        let mut part = ReadBuf::new(into.initialize_unfilled_to(into.remaining().min(ANONYMOUS_READ_BYTES)));
+        ready!(Pin::new(&mut self.stream).poll_read(cx, &mut part)).map_err(count_stall)?;
+        let length = part.filled().len();
+        into.advance(length);
         self.caller.charge_for_input(length);
         Poll::Ready(Ok(()))
     }
@@ -185,7 +174,7 @@ pub struct TlsError {
 }
 
 #[derive(Clone)]
-pub struct Tls(pub(crate) TlsAcceptor);
+pub struct Tls(pub(crate) Arc<ServerConfig>);
 
 impl Tls {
     /// Loads a certificate chain and its private key, both in PEM.
@@ -211,7 +200,7 @@ impl Tls {
         // By default only the last 256 sessions can be resumed.
         config.ticketer = crypto::aws_lc_rs::Ticketer::new().map_err(about(certificate))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Tls(Arc::new(config).into()))
+        Ok(Tls(Arc::new(config)))
     }
 }
 

@@ -39,13 +39,12 @@ pub async fn serve(
     let turn =
         if tls.is_some() { Some(Box::pin(await_handshake(api, &stream, caller)).await?) } else { None };
     let socket = ClientSocket::new(stream, caller.clone(), api.gate.config.lease);
-    if let Some((Tls(acceptor), ticket)) = tls.zip(turn) {
+    if let Some((tls, ticket)) = tls.zip(turn) {
         caller.charge(TLS_BYTES);
-        let stream = Box::pin(timeout(api.gate.config.request_timeout, acceptor.accept(socket)));
-        let stream = Box::pin(ticket.begin(stream));
-        let stream = stream.map(|stream| stream?.map(Box::new)).await?;
-        let http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        return serve_protocol(api, TlsSocket(stream), http2).await;
+        let socket = Box::pin(timeout(api.gate.config.request_timeout, TlsSocket::accept(tls, socket)));
+        let socket = Box::pin(ticket.begin(socket)).map(|socket| socket?).await?;
+        let http2 = socket.is_http2();
+        return serve_protocol(api, socket, http2).await;
     }
     serve_protocol(api, socket, start == *b"PRI").await
 }
