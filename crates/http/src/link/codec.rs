@@ -1,9 +1,10 @@
 //! A turn as it crosses from a serve node to an edge.
 //!
-//! A message is the length of an [`Envelope`], that envelope, and then the bytes of its writes. Both ends remember the
-//! latest of those, so the bytes that go to many clients cross once.
+//! A message is the length of an [`Envelope`], that envelope, and then the bytes of its writes. The bytes that go to many
+//! clients cross once: short ones once in each message, and long ones for as long as both ends remember them.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -13,9 +14,11 @@ use sv_model::{DecodeError, Position, format};
 use super::line::Turn;
 use super::messages::{ConversationId, Down, Edition, Mark, Note, Report, Signal, Write};
 
-/// Both ends must agree on these two, so a change needs a new version of the calls between nodes.
+/// Both ends must agree on these three, so a change needs a new version of the calls between nodes.
 const MEMORY_BYTES: usize = 1 << 20;
 const MOST_TEXTS: usize = 1024;
+/// To remember a shorter text would cost more than to send it again.
+const LONG_BYTES: usize = 1024;
 
 /// What a node says of itself in a message. It holds for all of that message's writes.
 #[derive(Default, Serialize, Deserialize)]
@@ -50,11 +53,13 @@ enum Item {
 enum Text {
     /// The next so many bytes of the message.
     New(usize),
-    /// The same as the new text of this number, which counts from the start of the link.
+    /// The same as the long text of this number, which counts from the start of the link.
     Repeated(u64),
+    /// The same as the short text of this number, which counts from the start of the message.
+    Again(usize),
 }
 
-/// The latest new texts.
+/// The latest long texts.
 #[derive(Default)]
 struct Memory {
     texts: VecDeque<Bytes>,
@@ -78,13 +83,15 @@ impl Memory {
 pub struct Encoder {
     memory: Memory,
     numbers: HashMap<Bytes, u64>,
+    /// The short texts of the message that is being made.
+    short: HashMap<Bytes, usize>,
 }
 
 impl Encoder {
     pub fn encode(&mut self, news: News, turn: Turn) -> Bytes {
         let (notes, signals) = Default::default();
         let mut envelope = Envelope { news, items: Vec::with_capacity(turn.len()), notes, signals };
-        let mut texts = Vec::new();
+        let mut texts = Vec::with_capacity(turn.len());
         for (id, down) in turn {
             let item = match down {
                 Down::Signal(signal) => {
@@ -99,25 +106,35 @@ impl Encoder {
             };
             envelope.items.push((id, item));
         }
-        let mut message = format::append(vec![0; 4], &envelope);
+        self.short.clear();
+        self.short.shrink_to(2 * texts.len().max(32));
+        let text_bytes: usize = texts.iter().map(Bytes::len).sum();
+        let mut message = Vec::with_capacity(128 + 48 * envelope.items.len() + text_bytes);
+        message.extend([0; 4]);
+        let mut message = format::append(message, &envelope);
         let length = message.len() as u32 - 4;
         message[..4].copy_from_slice(&length.to_be_bytes());
-        message.reserve_exact(texts.iter().map(Bytes::len).sum());
         texts.iter().for_each(|text| message.extend_from_slice(text));
         message.into()
     }
 
     fn name(&mut self, text: Bytes, new: &mut Vec<Bytes>) -> Text {
-        if let Some(number) = self.numbers.get(&text) {
+        if text.len() < LONG_BYTES {
+            let next = self.short.len();
+            match self.short.entry(text) {
+                Entry::Occupied(earlier) => return Text::Again(*earlier.get()),
+                Entry::Vacant(place) => new.push(place.insert_entry(next).key().clone()),
+            }
+        } else if let Some(number) = self.numbers.get(&text) {
             return Text::Repeated(*number);
+        } else {
+            // The write's own bytes may be a part of something much larger, or hold memory that others wait for.
+            let copy = Bytes::copy_from_slice(&text);
+            self.numbers.insert(copy.clone(), self.memory.forgotten + self.memory.texts.len() as u64);
+            self.memory.add(copy, |oldest| _ = self.numbers.remove(&oldest));
+            new.push(text);
         }
-        // The write's own bytes may be a part of something much larger, or hold memory that others wait for.
-        let copy = Bytes::copy_from_slice(&text);
-        self.numbers.insert(copy.clone(), self.memory.forgotten + self.memory.texts.len() as u64);
-        self.memory.add(copy, |oldest| _ = self.numbers.remove(&oldest));
-        let name = Text::New(text.len());
-        new.push(text);
-        name
+        Text::New(new[new.len() - 1].len())
     }
 }
 
@@ -130,7 +147,7 @@ impl Decoder {
         let (envelope, mut texts) =
             rest.split_at_checked(u32::from_be_bytes(*length) as usize).ok_or(DecodeError::Damaged)?;
         let Envelope { news, items, mut notes, mut signals } = format::decode_trusted(envelope)?;
-        let Decoder(memory) = self;
+        let (Decoder(memory), mut short) = (self, Vec::<Bytes>::with_capacity(items.len()));
         let mut read = |item| {
             let Item::Write { text, mark, has_notes } = item else {
                 return signals.pop_front().map(Down::Signal);
@@ -139,10 +156,15 @@ impl Decoder {
                 Text::Repeated(number) => {
                     memory.texts.get(number.checked_sub(memory.forgotten)? as usize)?.clone()
                 }
+                Text::Again(number) => short.get(number)?.clone(),
                 Text::New(length) => {
                     // A blocked client would otherwise keep the whole message.
                     let text = Bytes::copy_from_slice(texts.split_off(..length)?);
-                    memory.add(text.clone(), drop);
+                    if length < LONG_BYTES {
+                        short.push(text.clone())
+                    } else {
+                        memory.add(text.clone(), drop)
+                    }
                     text
                 }
             };
