@@ -84,7 +84,7 @@ impl Client {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Page {
     pub status: u16,
     pub headers: HeaderMap,

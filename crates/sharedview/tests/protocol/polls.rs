@@ -37,7 +37,8 @@ async fn a_client_gets_every_change_once_and_one_up_to_date_in_each_answer() {
     let (mut page, mut seen) = (client.get(&format!("{PATH}&offset=-1")).await, vec![2]);
     for id in 3..=200 {
         let hashes = [1, 100, 1, 1, 1, 1, 3000][id as usize % 7];
-        let title = format!("(SELECT string_agg(md5((n * {id})::text), '') FROM generate_series(1, {hashes}) n)");
+        let title =
+            format!("(SELECT string_agg(md5((n * {id})::text), '') FROM generate_series(1, {hashes}) n)");
         world.sql(&format!("INSERT INTO tasks VALUES ({id}, 1, {title})")).await;
         while id % 5 < 2 && seen.last() != Some(&id) {
             page = poll(&client, PATH, &page).await;
