@@ -52,14 +52,14 @@ impl Target {
 }
 
 /// Adds a permit when it is live, and one for each delivery.
-pub async fn follow(target: Target, subscription: u32, arrived: Arc<Semaphore>) -> Result<()> {
+pub async fn follow(target: Target, [team, subscription]: [i64; 2], arrived: Arc<Semaphore>) -> Result<()> {
     let mut socket = target.connect().await?;
     if let Interface::Bare | Interface::Hyper = target.interface {
         request(&mut socket, "GET /", "", "").await?;
         return count(&mut socket, UP_TO_DATE, &arrived).await;
     }
     let url = format!(
-        "/v1/shape?table=tasks&where=project_id=$1+AND+id!=$2&params[1]=1&params[2]=-{subscription}&replica=full"
+        "/v1/shape?table=tasks&where=project_id=$1+AND+id!=$2&params[1]={team}&params[2]=-{subscription}&replica=full"
     );
     if target.syncs_first {
         let mut rows = get(&mut socket, &format!("{url}&offset=-1")).await?.into_bytes();
@@ -73,7 +73,7 @@ pub async fn follow(target: Target, subscription: u32, arrived: Arc<Semaphore>) 
     let events = format!("{live}&offset={offset}&live_sse=true");
     let (mut shapes, mut cursor) = (vec![json!({ "id": 0, "url": url, "handle": handle })], offset.clone());
     for id in 1..target.shapes {
-        let url = url.replace("params[1]=1", &format!("params[1]=-{id}"));
+        let url = url.replace(&format!("params[1]={team}"), &format!("params[1]=-{id}"));
         let first = get(&mut socket, &format!("{url}&offset=now")).await?;
         cursor = header(&first, "electric-offset")?;
         shapes.push(json!({ "id": id, "url": url, "handle": header(&first, "electric-handle")? }));

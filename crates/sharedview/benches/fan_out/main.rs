@@ -10,7 +10,7 @@ mod client;
 mod least;
 
 use std::io::{Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +36,9 @@ struct Load {
     /// How many different queries the clients have.
     #[arg(long, default_value_t = 1)]
     subscriptions: u32,
+    /// Divides the queries among so many teams. A round then has a commit for each team, a millisecond after the last.
+    #[arg(long, default_value_t = 1, value_parser = 1..=1000)]
+    teams: i64,
     #[arg(long, default_value_t = 100)]
     rounds: u32,
     /// How many queries each channel has. Only the first of them changes.
@@ -49,6 +52,9 @@ struct Load {
     /// Each client first takes a sync of 250 KB on the same connection.
     #[arg(long)]
     sync_first: bool,
+    /// Another build of the engine.
+    #[arg(long)]
+    engine: Option<PathBuf>,
     /// Flags for the engine.
     #[arg(last = true)]
     flags: Vec<String>,
@@ -102,7 +108,8 @@ async fn engine(interface: Interface, load: &Load) -> Result<()> {
     let table = "CREATE TABLE tasks (id int PRIMARY KEY, project_id int, version int, title text);
                  INSERT INTO tasks SELECT id, 1, 0, repeat('x', 100) FROM generate_series(1, 1000) id";
     database.batch_execute(table).await?;
-    let options = EngineOptions { arguments: load.flags.clone(), ..EngineOptions::default() };
+    database.execute("UPDATE tasks SET project_id = id WHERE id <= $1::int8", &[&load.teams]).await?;
+    let options = EngineOptions { arguments: load.flags.clone(), binary: load.engine.clone(), ..EngineOptions::default() };
     let options = options.flag("--heartbeat", "1h").flag("--channel-heartbeat", "1h");
     let mut engine = match load.edge {
         true => Cluster::start_edge(&postgres.url(), options).await?,
@@ -116,8 +123,14 @@ async fn engine(interface: Interface, load: &Load) -> Result<()> {
         client::get(&mut target.connect().await?, "/v1/shape?table=tasks&where=id=0&offset=now").await
     };
     eventually("the engine", PATIENCE, answers).await?;
-    let change =
-        async || Ok(database.batch_execute("UPDATE tasks SET version = version + 1 WHERE id = 1").await?);
+    let change = async || {
+        let mut pace = tokio::time::interval(Duration::from_millis(1));
+        for team in 1..=load.teams {
+            pace.tick().await;
+            database.batch_execute(&format!("UPDATE tasks SET version = version + 1 WHERE id = {team}")).await?;
+        }
+        Ok(())
+    };
     let behind = engine.behind.iter().map(|cluster| cluster.serve[0].pid());
     let pids: Option<Vec<_>> = [engine.pid()].into_iter().chain(behind).collect();
     measure(target, &pids.context("it has stopped")?, load, change).await
@@ -158,7 +171,8 @@ async fn measure(
         anyhow::Ok(())
     };
     for started in 1..=load.clients {
-        let client = client::follow(target.clone(), started % load.subscriptions, arrived.clone());
+        let subscription = i64::from(started % load.subscriptions);
+        let client = client::follow(target.clone(), [1 + subscription % load.teams, subscription], arrived.clone());
         clients.spawn(async { client.await.inspect_err(|error| eprintln!("{error}")) });
         if started > 32 {
             all_arrive(1).await?;
