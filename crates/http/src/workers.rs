@@ -9,7 +9,6 @@ use futures::stream;
 use sv_model::Position;
 use sv_ports::NodeId;
 use sv_serve::{Refusal, Serve};
-use tokio::runtime;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::access::newcomers::PrimaryConfirmed;
@@ -29,8 +28,9 @@ use crate::link::standby::Standby;
 
 pub struct Workers {
     shared: Arc<Shared>,
-    /// The links from this process's own sockets. There is one for each thread that can write to them.
-    links: Vec<(Arc<Link>, AbortOnDropHandle<()>)>,
+    /// The link from this process's own sockets.
+    link: Arc<Link>,
+    _delivery: AbortOnDropHandle<()>,
     pub(crate) is_failing: AtomicBool,
 }
 
@@ -44,11 +44,10 @@ struct Shared {
 impl Workers {
     /// Call it on the runtime that has the sockets.
     pub fn start(serve: Serve, config: &Config) -> Arc<Workers> {
-        let (node, runtime) = (NodeMemory::new(config), runtime::Handle::current());
-        let (threads, (shapes, primary_confirmed)) = (runtime.metrics().num_workers(), Default::default());
+        let (node, (shapes, primary_confirmed)) = (NodeMemory::new(config), Default::default());
         let shared = Arc::new(Shared { serve, node, shapes, primary_confirmed });
-        let links = (0..threads).map(|_| local_link(peer(shared.clone()))).collect();
-        Arc::new(Workers { shared, links, is_failing: false.into() })
+        let (link, _delivery) = local_link(peer(shared.clone()));
+        Arc::new(Workers { shared, link, _delivery, is_failing: false.into() })
     }
 
     pub fn serve(&self) -> &Serve {
@@ -66,12 +65,12 @@ impl Workers {
     }
 
     pub(crate) fn attach(&self, hash: u64) -> Conversation {
-        self.links[(hash >> 32) as usize % self.links.len()].0.attach(hash)
+        self.link.attach(hash)
     }
 
     /// Those of this process's own sockets.
     pub(crate) fn conversations(&self) -> usize {
-        self.links.iter().map(|(link, _)| link.conversations()).sum()
+        self.link.conversations()
     }
 
     pub(crate) fn peer(&self) -> Peer {

@@ -33,7 +33,8 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
     let wanted = if cluster.roles == [Role::Edge] && is_plain { 1 } else { cluster.role_count() + 1 };
     let threads = arguments.threads.map_or(cores.min(wanted), usize::from);
     process::allow_huge_pages(
-        !arguments.is_single_process() && (cluster.has(Role::Serve) || cluster.has(Role::Store)),
+        !arguments.is_single_process()
+            && [Role::Serve, Role::Store, Role::Edge].into_iter().any(|it| cluster.has(it)),
     );
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let outcome = runtime.block_on(serve(arguments));

@@ -3,6 +3,8 @@
 //! Each WebSocket message is compressed by itself (RFC 7692), so that a large transaction is compressed once for all its
 //! clients.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
@@ -18,6 +20,15 @@ pub fn encode(frames: &[NodeFrame], encoding: Encoding, gzip: &mut Option<Gzip>)
         Encoding::WebSocket { deflates } => as_messages(frames, deflates).into(),
         Encoding::Events => as_events(frames, gzip),
     }
+}
+
+/// A heartbeat's bytes, if they are the same wherever they are written.
+pub fn heartbeat(encoding: Encoding, gzip: Option<Gzip>) -> Option<&'static [u8]> {
+    static BYTES: LazyLock<[Bytes; 2]> = LazyLock::new(|| {
+        let encodings = [Encoding::WebSocket { deflates: false }, Encoding::Events];
+        encodings.map(|encoding| encode(&[NodeFrame::heartbeat()], encoding, &mut None))
+    });
+    gzip.is_none().then(|| &BYTES[usize::from(encoding == Encoding::Events)][..])
 }
 
 fn as_messages(frames: &[NodeFrame], deflates: bool) -> Vec<u8> {

@@ -14,7 +14,7 @@ use sv_model::{Position, ShapeName, planted};
 use sv_serve::{Handle, KeptShape, Refusal, ShapeId, WITHDRAWN};
 use tokio::time::Instant;
 
-use super::encoding::encode;
+use super::encoding::{encode, heartbeat};
 use super::frames::NodeFrame;
 use crate::access::gate::Gate;
 use crate::access::rules::Permit;
@@ -336,7 +336,10 @@ impl Record {
     fn stay(&self) {
         let Some(call) = self.call() else { return };
         call.stay();
-        call.set_patience(self.gate.config.channel_heartbeat * 6 / 5);
+        call.set_patience(
+            self.gate.config.channel_heartbeat * 6 / 5,
+            heartbeat(self.encoding, self.mark().gzip),
+        );
     }
 
     pub fn stand_by_on(&mut self, link: Option<Arc<Link>>) {

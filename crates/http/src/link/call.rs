@@ -60,8 +60,8 @@ impl Call {
         self.current.0.mark()
     }
 
-    pub fn set_patience(&self, patience: Duration) {
-        self.current.set_patience(patience);
+    pub fn set_patience(&self, patience: Duration, heartbeat: Option<&'static [u8]>) {
+        self.current.set_patience(patience, heartbeat);
     }
 
     pub fn set_mark(&self, mark: Mark) {

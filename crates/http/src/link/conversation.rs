@@ -5,11 +5,13 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::hint::black_box;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
+use std::vec;
 
 use parking_lot::Mutex;
 use slotmap::{DefaultKey, Key, KeyData, SlotMap};
@@ -17,7 +19,7 @@ use sv_model::Position;
 use sv_ports::NodeId;
 use tokio::time::Instant;
 
-use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Write};
+use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Standing, Write};
 use super::orders::{Offer, Order, Up};
 use crate::transport::outlet::Outlet;
 
@@ -85,6 +87,8 @@ struct State {
     mark: Mark,
     /// The bytes that have left the queue, and for which the worker has yet to be given credit.
     written: u32,
+    /// What to write when its worker is silent, unless that depends on what has been written before.
+    heartbeat: Option<&'static [u8]>,
     role: Role,
 }
 
@@ -142,13 +146,19 @@ impl Link {
         self.inboxes().iter().for_each(|inbox| inbox.tell(Heard::Leave { is_lost: true }));
     }
 
-    /// Returns whether it has written to the socket.
-    pub fn deliver(&self, id: ConversationId, down: Down) -> bool {
-        let inbox = self.slots.lock().get_mut(key(id)).map(|slot| {
+    /// Takes the next so many messages, and returns how many of those it has written to sockets.
+    pub fn deliver(&self, messages: &mut vec::IntoIter<(ConversationId, Down)>, most: usize) -> u64 {
+        let mut slots = self.slots.lock();
+        // The inboxes are cold, and reads that do not depend on each other miss the cache together.
+        let inboxes = messages.as_slice().iter().take(most).filter_map(|(id, _)| slots.get(key(*id)));
+        black_box(inboxes.map(|slot| Arc::strong_count(&slot.inbox)).sum::<usize>());
+        let found = Vec::from_iter(messages.take(most).filter_map(|(id, down)| {
+            let slot = slots.get_mut(key(id))?;
             slot.silent_since.take_if(|_| matches!(down, Down::Write(_)));
-            slot.inbox.clone()
-        });
-        inbox.is_some_and(|inbox| inbox.take(down))
+            Some((slot.inbox.clone(), down))
+        }));
+        drop(slots);
+        found.into_iter().map(|(inbox, down)| u64::from(inbox.take(down))).sum()
     }
 
     /// Call it regularly, with the time of the call before.
@@ -158,7 +168,7 @@ impl Link {
             is_over.then(|| silent_since.replace(now)).map(|_| inbox.clone())
         };
         let inboxes = Vec::from_iter(self.slots.lock().values_mut().filter_map(silent));
-        inboxes.iter().for_each(|inbox| inbox.tell(Heard::Silence));
+        inboxes.iter().for_each(|inbox| inbox.break_silence());
     }
 }
 
@@ -192,6 +202,19 @@ impl Inbox {
         };
         state.push(heard);
         false
+    }
+
+    /// An overloaded edge's tasks may wait for longer than their clients do, so it writes the heartbeat itself if it can.
+    fn break_silence(&self) {
+        let mut state = self.state.lock();
+        let Some((outlet, heartbeat)) = state.outlet.as_ref().zip(state.heartbeat) else {
+            drop(state);
+            return self.tell(Heard::Silence);
+        };
+        if state.mark.standing != Standing::Torn && !outlet.write_now(heartbeat) {
+            let mark = state.mark;
+            state.push(Heard::Write(Write { mark, ..Write::default() }));
+        }
     }
 
     fn note_written(&self, state: &mut State, bytes: usize, mark: Mark) {
@@ -270,8 +293,9 @@ impl Conversation {
         (self.0.link.send)(Up::Order(self.0.id, order));
     }
 
-    /// Asks for [`Heard::Silence`].
-    pub fn set_patience(&self, patience: Duration) {
+    /// Asks for the heartbeat to be written after so long a silence, or else for [`Heard::Silence`].
+    pub fn set_patience(&self, patience: Duration, heartbeat: Option<&'static [u8]>) {
+        self.0.state.lock().heartbeat = heartbeat;
         self.0.link.slots.lock()[key(self.0.id)].patience = Some(patience);
     }
 

@@ -6,10 +6,13 @@
 
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures::{FutureExt, Stream, StreamExt};
-use tokio::task::yield_now;
+use tokio::runtime::Handle;
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::Instant;
 
 use super::conversation::Link;
 use super::line::Turn;
@@ -17,6 +20,8 @@ use super::messages::{ConversationId, Down};
 
 /// So many writes take about a millisecond. More of the same bytes in one turn are a crowd.
 const SLICE: usize = 64;
+/// It writes at most this many slices in a row.
+const MOST_SLICES: usize = 64;
 /// No turn is read while this many messages are set aside.
 const MOST_SET_ASIDE: usize = 1 << 16;
 
@@ -27,8 +32,9 @@ struct SetAside {
 }
 
 /// Returns the error with which the turns end.
-pub async fn deliver<E>(link: &Link, turns: impl Stream<Item = Result<Turn, E>>) -> E {
-    let (mut turns, mut aside) = (pin!(turns), SetAside::default());
+pub async fn deliver<E>(link: &Arc<Link>, turns: impl Stream<Item = Result<Turn, E>>) -> E {
+    let (mut turns, mut aside, mut slice) = (pin!(turns), SetAside::default(), SLICE);
+    let threads = Handle::current().metrics().num_workers();
     let direct_writes = metrics::counter!("sharedview_relayed_writes_total");
     loop {
         let next = match aside.messages.len() {
@@ -41,17 +47,44 @@ pub async fn deliver<E>(link: &Link, turns: impl Stream<Item = Result<Turn, E>>)
             Err(error) => return error,
         };
         // A crowd has at least half of the time.
-        aside.take(due.len().max(SLICE), &mut due);
-        let mut due = due.into_iter();
-        while due.len() > 0 {
-            let writes = due.by_ref().take(SLICE).map(|(id, down)| u64::from(link.deliver(id, down))).sum();
-            direct_writes.increment(writes);
-            if due.len() > 0 || !aside.messages.is_empty() {
-                yield_now().await;
-            }
-        }
+        aside.take(due.len().max(slice * threads), &mut due);
+        direct_writes.increment(match threads.min(due.len() / SLICE) {
+            0 | 1 => write(link, due, slice).await,
+            threads => write_on(threads, link, due, slice).await,
+        });
+        slice = if aside.messages.is_empty() { SLICE } else { give_way().await };
         tokio::task::consume_budget().await;
     }
+}
+
+/// Returns how many messages went straight to a socket.
+async fn write(link: &Link, messages: Turn, first_slice: usize) -> u64 {
+    let mut messages = messages.into_iter();
+    let mut writes = link.deliver(&mut messages, first_slice);
+    while messages.len() > 0 {
+        let slice = give_way().await;
+        writes += link.deliver(&mut messages, slice);
+    }
+    writes
+}
+
+/// Only many writes are worth waking other threads for.
+async fn write_on(threads: usize, link: &Arc<Link>, messages: Turn, first_slice: usize) -> u64 {
+    let mut shares = Vec::from_iter((0..threads).map(|_| Turn::with_capacity(messages.len() / threads * 2)));
+    messages.into_iter().for_each(|message| shares[message.0 as u32 as usize % threads].push(message));
+    let writing = shares.into_iter().map(|share| {
+        let link = link.clone();
+        async move { write(&link, share, first_slice).await }
+    });
+    JoinSet::from_iter(writing).join_all().await.iter().sum()
+}
+
+/// Lets the connections' tasks run, and returns how many writes take as long as those did. A rush of handshakes or of new
+/// queries would otherwise leave the clients that are here one slice for every few hundred tasks.
+async fn give_way() -> usize {
+    let began = Instant::now();
+    yield_now().await;
+    SLICE * (began.elapsed().as_millis() as usize).clamp(1, MOST_SLICES)
 }
 
 impl SetAside {

@@ -109,7 +109,11 @@ async fn engine(interface: Interface, load: &Load) -> Result<()> {
                  INSERT INTO tasks SELECT id, 1, 0, repeat('x', 100) FROM generate_series(1, 1000) id";
     database.batch_execute(table).await?;
     database.execute("UPDATE tasks SET project_id = id WHERE id <= $1::int8", &[&load.teams]).await?;
-    let options = EngineOptions { arguments: load.flags.clone(), binary: load.engine.clone(), ..EngineOptions::default() };
+    let options = EngineOptions {
+        arguments: load.flags.clone(),
+        binary: load.engine.clone(),
+        ..EngineOptions::default()
+    };
     let options = options.flag("--heartbeat", "1h").flag("--channel-heartbeat", "1h");
     let mut engine = match load.edge {
         true => Cluster::start_edge(&postgres.url(), options).await?,
@@ -127,7 +131,9 @@ async fn engine(interface: Interface, load: &Load) -> Result<()> {
         let mut pace = tokio::time::interval(Duration::from_millis(1));
         for team in 1..=load.teams {
             pace.tick().await;
-            database.batch_execute(&format!("UPDATE tasks SET version = version + 1 WHERE id = {team}")).await?;
+            database
+                .batch_execute(&format!("UPDATE tasks SET version = version + 1 WHERE id = {team}"))
+                .await?;
         }
         Ok(())
     };
@@ -172,7 +178,8 @@ async fn measure(
     };
     for started in 1..=load.clients {
         let subscription = i64::from(started % load.subscriptions);
-        let client = client::follow(target.clone(), [1 + subscription % load.teams, subscription], arrived.clone());
+        let client =
+            client::follow(target.clone(), [1 + subscription % load.teams, subscription], arrived.clone());
         clients.spawn(async { client.await.inspect_err(|error| eprintln!("{error}")) });
         if started > 32 {
             all_arrive(1).await?;
