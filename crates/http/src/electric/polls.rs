@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use sv_model::{Position, Witness};
 use sv_serve::{Handle, Refusal};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::exchange::Exchange;
 use super::reply::{OFFSET, Reply};
@@ -135,7 +135,10 @@ impl Stream {
     async fn open(upstream: &Upstream, poll: &Question, drain: Drain) -> Option<Box<Stream>> {
         let mut question = Box::new(poll.clone());
         (question.continuation.mode, question.continuation.may_gzip) = (Mode::Events, false);
-        let exchange = Exchange::follow(upstream, question, drain).await?;
+        // A stream does not begin while its changes are held up, and a poll must then be told so.
+        let exchange = timeout(poll.settings.heartbeat / 4, Exchange::follow(upstream, question, drain))
+            .await
+            .ok()??;
         Some(Box::new(Stream { exchange, at: Default::default() }))
     }
 
