@@ -70,7 +70,7 @@ pub struct ServeArguments {
     /// Where to keep rows and past changes. It must be empty at first. If it is lost, clients refetch.
     #[arg(long, env = "SHAREDVIEW_DATA_DIR", value_name = "DIR", default_value = "sharedview-data")]
     pub data_dir: PathBuf,
-    /// Threads for sockets, the log and the store [default: 1 for an edge without TLS, and otherwise one more than the roles, if there are as many cores].
+    /// Threads for sockets, the log and the store [default: 1 for an edge without TLS, 4 for one with it, and otherwise one more than the roles, if there are as many cores].
     #[arg(long, env = "SHAREDVIEW_THREADS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub threads: Option<u16>,

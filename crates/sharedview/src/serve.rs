@@ -30,7 +30,12 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     // The default is few threads, because delivering a batch wakes every one of them. See `journal/cpu.md`.
     let (cluster, is_plain) = (&arguments.cluster, arguments.http.tls_certificate.is_none());
-    let wanted = if cluster.roles == [Role::Edge] && is_plain { 1 } else { cluster.role_count() + 1 };
+    let wanted = match cluster.roles[..] {
+        [Role::Edge] if is_plain => 1,
+        // When another edge is lost, its clients' handshakes all come at once.
+        [Role::Edge] => 4,
+        _ => cluster.role_count() + 1,
+    };
     let threads = arguments.threads.map_or(cores.min(wanted), usize::from);
     process::allow_huge_pages(
         !arguments.is_single_process()

@@ -337,7 +337,7 @@ impl Record {
         let Some(call) = self.call() else { return };
         call.stay();
         call.set_patience(
-            self.gate.config.channel_heartbeat * 6 / 5,
+            self.gate.config.channel_heartbeat * 11 / 10,
             heartbeat(self.encoding, self.mark().gzip),
         );
     }

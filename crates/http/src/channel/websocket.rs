@@ -80,9 +80,14 @@ impl Upgrade {
         T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let Upgrade { response, deflates, reception } = *{ self };
-        socket.write_all({ response }.as_bytes()).await?;
         let (decoder, caller) = (Decoder::new(deflates), reception.caller().clone());
-        let mut writes = reception.run(Some(Reader { input: socket.clone(), decoder, caller }));
+        let writes = reception.run(Some(Reader { input: socket.clone(), decoder, caller }));
+        // The first frame is ready at once, and goes in the same write.
+        let mut response = Some(response);
+        let mut writes = writes.map(move |bytes| match response.take() {
+            Some(response) => [response.as_bytes(), &bytes].concat().into(),
+            None => bytes,
+        });
         let outlet = socket.lend(Framing::None);
         while let Some(bytes) =
             poll_fn(|context| OUTLET.sync_scope(outlet.clone(), || writes.poll_next_unpin(context))).await

@@ -33,7 +33,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The connection notices a dead node much sooner. This is for one that answers pings, and nothing else.
 const SILENCE: Duration = Duration::from_secs(30);
 /// A client waits half as long again as a heartbeat should take, which by default leaves two seconds.
-const SILENCE_INTERVAL: Duration = Duration::from_millis(500);
+const SILENCE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Edge {
     relays: Arc<dyn Relays>,

@@ -40,13 +40,21 @@ struct Status {
     workers: Arc<Workers>,
     is_leaving: AtomicBool,
     has_begun_to_leave: Notify,
+    /// When it was last worked out whether the node is overloaded, which is too much work to do for each edge.
+    is_overloaded: Mutex<Option<(Instant, bool)>>,
 }
 
 impl Status {
+    fn is_overloaded(&self) -> bool {
+        let mut known = self.is_overloaded.lock();
+        known.take_if(|(then, _)| then.elapsed() >= TICK);
+        known.get_or_insert_with(|| (Instant::now(), self.workers.is_overloaded())).1
+    }
+
     fn report(&self) -> Report {
         let (workers, edition) = (&self.workers, self.workers.edition().unwrap_or_default());
         let hears_log = workers.health().is_ok();
-        let condition = match workers.is_overloaded() {
+        let condition = match self.is_overloaded() {
             _ if self.is_leaving.load(Relaxed) => Condition::Leaving,
             true => Condition::Busy,
             false if !hears_log => Condition::Stuck,
@@ -66,8 +74,8 @@ impl Status {
 
 impl Relay {
     pub fn start(workers: Arc<Workers>) -> Arc<Relay> {
-        let status =
-            Arc::new(Status { workers, is_leaving: false.into(), has_begun_to_leave: Notify::new() });
+        let (is_leaving, has_begun_to_leave, is_overloaded) = Default::default();
+        let status = Arc::new(Status { workers, is_leaving, has_begun_to_leave, is_overloaded });
         let relay = Arc::new(Relay { status, edges: Mutex::default() });
         let watched = Arc::downgrade(&relay);
         tokio::spawn(async move {

@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio_rustls::rustls::ProtocolVersion;
 use tokio_rustls::rustls::server::UnbufferedServerConnection;
 use tokio_rustls::rustls::unbuffered::{
     ConnectionState, EncodeError, EncryptError, InsufficientSizeError, UnbufferedStatus,
@@ -61,8 +62,12 @@ impl TlsSocket {
         });
         poll_fn(|cx| -> Poll<io::Result<()>> {
             loop {
-                ready!(session.poll_send(cx))?;
-                if !session.tls.is_handshaking() {
+                let is_over = !session.tls.is_handshaking();
+                // TLS 1.3 then has only tickets to send, which can go with the first response.
+                if !is_over || session.tls.protocol_version() != Some(ProtocolVersion::TLSv1_3) {
+                    ready!(session.poll_send(cx))?;
+                }
+                if is_over {
                     return Poll::Ready(Ok(()));
                 } else if session.has_peer_closed {
                     return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
@@ -169,6 +174,10 @@ impl Session {
         Poll::Ready(outcome)
     }
 
+    fn poll_room(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.socket.is_blocked() { self.poll_send(cx) } else { Poll::Ready(Ok(())) }
+    }
+
     fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         while !self.outgoing.is_empty() {
             match ready!(Pin::new(&mut self.socket).poll_write(cx, &self.outgoing))? {
@@ -202,7 +211,7 @@ impl AsyncRead for TlsSocket {
 
 impl AsyncWrite for TlsSocket {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        ready!(self.0.poll_send(cx))?;
+        ready!(self.0.poll_room(cx))?;
         let text = &bytes[..bytes.len().min(WRITE_BYTES)];
         self.0.advance(Output::Text(text))?;
         _ = self.0.poll_send(cx)?;
@@ -214,7 +223,7 @@ impl AsyncWrite for TlsSocket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        ready!(self.0.poll_send(cx))?;
+        ready!(self.0.poll_room(cx))?;
         let mut text = Vec::with_capacity(slices.iter().map(|it| it.len()).sum::<usize>().min(WRITE_BYTES));
         slices.iter().for_each(|it| text.extend_from_slice(&it[..it.len().min(WRITE_BYTES - text.len())]));
         self.poll_write(cx, &text)
