@@ -5,19 +5,22 @@
 
 use std::sync::Arc;
 
-use sv_engine::{Candidate, Event, Operation};
+use smallvec::SmallVec;
+use sv_engine::{Event, Operation};
 use sv_limits::{Account, Charged, Class};
-use sv_model::{Edge, Group, Row, SortKey, planted};
+use sv_model::{Edge, Group, Key, Row, SortKey, planted};
 use sv_query::ReplicaMode;
 
 use crate::fit::{Home, Lens, groups_in};
 use crate::related::Related;
 use crate::scan::WORK_PER_STEP;
-use crate::source::{Commons, GivesUp, Source};
-use crate::window::{FirstRows, Packed, Step, Window, Written};
+use crate::source::{Commons, GivesUp, LookUp, Source};
+use crate::window::{Draft, FirstRows, Lack, Step, Window, Written};
 
 /// The work of moving one row in a window and making its event, in the engine's units.
 const WINDOW_ROW_WORK: usize = 32;
+/// A window keeps whole rows once the row cache has lacked so many in a row.
+const MOST_MISSES: u8 = 2;
 
 /// What one reader of a window remembers from a transaction to the next. It may be forgotten at any time, and is then read
 /// again when a row next passes the filter.
@@ -26,7 +29,9 @@ pub struct Memory {
     needs_deleted_rows: bool,
     /// Whether entering rows have ever pushed out all that it remembered of its window.
     is_moving: bool,
-    window: Option<Arc<Charged<Packed>>>,
+    /// How many rows it has failed to look up since it last found one.
+    misses: u8,
+    window: Option<Box<Charged<Window>>>,
     /// A lens with relations must read this again before it goes on at all. See [`Lens::due`].
     pub(crate) related: Option<Box<Related>>,
 }
@@ -34,17 +39,27 @@ pub struct Memory {
 impl Memory {
     /// Unless the reader `needs_deleted_rows`, a delete's row may have only the columns that its message needs.
     pub fn new(commons: Arc<dyn Commons>, needs_deleted_rows: bool) -> Memory {
-        Memory { commons, needs_deleted_rows, is_moving: false, window: None, related: None }
+        Memory { commons, needs_deleted_rows, is_moving: false, misses: 0, window: None, related: None }
     }
 
     /// Another for the same reader, which has been forgotten.
     pub fn blank(&self) -> Memory {
-        Memory { is_moving: self.is_moving, ..Memory::new(self.commons.clone(), self.needs_deleted_rows) }
+        Memory { commons: self.commons.clone(), window: None, related: None, ..*self }
     }
 
     /// Takes what it remembers, and leaves it forgotten.
     pub fn take(&mut self) -> Memory {
         Memory { window: self.window.take(), related: self.related.take(), ..self.blank() }
+    }
+
+    /// Reads a little of its window, for [`sv_engine::prefetch`].
+    pub fn glance(&self) -> impl Sized + use<> {
+        self.window.as_ref().map(|window| (window.bytes(), window.has_whole_rows, window.fence.is_some()))
+    }
+
+    /// The same for the rows that most changes move.
+    pub fn glance_at_rows(&self, lens: &Lens) -> impl Sized + use<> {
+        self.window.as_ref().map(|window| window.glance(lens))
     }
 
     pub(crate) fn account(&self) -> &Account {
@@ -55,18 +70,24 @@ impl Memory {
         self.window = None;
     }
 
-    pub(crate) fn keep(&mut self, window: Window<'_>, lens: &Lens) {
-        self.replace(self.pack(&window, lens));
-    }
-
-    fn pack(&self, window: &Window<'_>, lens: &Lens) -> Packed {
-        let is_whole = self.needs_deleted_rows || lens.plan.replica == ReplicaMode::Full;
-        window.pack((lens.limit(), self.is_moving), (!is_whole).then(|| lens.slots_of_deletes()).as_deref())
-    }
-
-    fn replace(&mut self, packed: Packed) {
+    /// Keeps a window that has been made of rows which were read.
+    pub(crate) fn remember(&mut self, lens: &Lens, draft: &mut Draft<'_>) {
+        let mut window = Window::default();
+        window.has_whole_rows = self.needs_deleted_rows
+            || lens.plan.replica == ReplicaMode::Full
+            || draft.has_many_groups
+            || self.misses >= MOST_MISSES;
         self.window = None;
-        self.window = Charged::new(self.account(), Class::Work, packed).ok().map(Arc::new);
+        if window.set(lens, draft, self.is_moving).is_some() {
+            self.window = Charged::new(self.account(), Class::Work, window).ok().map(Box::new);
+        }
+    }
+
+    fn update(&mut self, lens: &Lens, draft: &mut Draft<'_>) {
+        let change = |window: &mut Window| window.set(lens, draft, self.is_moving);
+        if let Some((None, _) | (_, Err(_))) = self.window.as_mut().map(|window| window.change(change)) {
+            self.window = None;
+        }
     }
 }
 
@@ -90,11 +111,14 @@ enum Need {
     NextRows(Edge, usize),
     /// The group under which the scope had the old row of the event at this index.
     Home(usize),
+    RelatedRows,
 }
 
 /// What has been read for a transaction.
 #[derive(Default)]
 struct Supplies {
+    /// Whether the transaction can be taken only if it leaves the related rows as they are.
+    must_relate: bool,
     /// All of the window's rows before it.
     rows: Option<FirstRows>,
     next_rows: Option<Vec<Row>>,
@@ -107,28 +131,14 @@ impl Lens {
     /// Nothing may be [due](Lens::due).
     pub fn advance_now(
         &self,
-        memory: &mut Memory,
-        events: (&[Event], usize),
-        out: &mut Vec<Event>,
-    ) -> Result<Advanced, GivesUp> {
-        let (former, first) = (self.has_relations().then(|| memory.window.clone()), out.len());
-        let mut done = self.advance_own_now(memory, events, out)?;
-        if let Some(former) = former.filter(|_| !self.relate_now(memory, &out[first..])) {
-            (memory.window, done.events) = (former, 0);
-            out.truncate(first);
-        }
-        Ok(done)
-    }
-
-    fn advance_own_now(
-        &self,
-        memory: &mut Memory,
+        (memory, look_up): (&mut Memory, LookUp<'_>),
         (events, most): (&[Event], usize),
         out: &mut Vec<Event>,
     ) -> Result<Advanced, GivesUp> {
         let mut done = Advanced { events: 0, work: 0 };
+        let supplies = Supplies { must_relate: self.has_relations(), ..Supplies::default() };
         for transaction in events.chunk_by(is_same_transaction).take_while(|it| !it[0].is_gap()) {
-            let mut passed = Vec::new();
+            let mut passed = SmallVec::<[_; 4]>::new();
             for event in transaction {
                 passed.extend(self.pass(event, &mut done.work)?);
                 if done.work + passed.len() * WINDOW_ROW_WORK > most {
@@ -136,7 +146,7 @@ impl Lens {
                 }
             }
             done.work += passed.len() * WINDOW_ROW_WORK;
-            if self.take(memory, &passed, &Supplies::default(), out)?.is_some() {
+            if self.take((memory, look_up), &passed, &supplies, out)?.is_some() {
                 break;
             }
             done.events += transaction.len();
@@ -183,7 +193,9 @@ impl Lens {
                     source.fuel().spend(std::mem::take(&mut work)).await;
                 }
             }
-            while let Some(need) = self.take(memory, &passed, &supplies, out)? {
+            let look_up = |group: &Group, key: &Key, at| source.look_up(group, key, at);
+            loop {
+                let Some(need) = self.take((memory, &look_up), &passed, &supplies, out)? else { break };
                 self.supply(source, (&passed, need), &mut supplies).await?;
             }
             done.events += transaction.len();
@@ -212,16 +224,31 @@ impl Lens {
     /// Adds a transaction's events, or else changes nothing and says what it needs.
     fn take(
         &self,
-        memory: &mut Memory,
+        (memory, look_up): (&mut Memory, LookUp<'_>),
         passed: &[Passed<'_>],
         supplies: &Supplies,
         out: &mut Vec<Event>,
     ) -> Result<Option<Need>, GivesUp> {
-        match self.home {
-            _ if passed.is_empty() => Ok(None),
-            Home::Window => self.move_window(memory, passed, supplies, out),
-            Home::OwnKey | Home::AsInScope => Ok(self.forward(&*memory.commons, passed, supplies, out)),
-        }
+        let first = out.len();
+        Ok(match self.home {
+            _ if passed.is_empty() => None,
+            Home::Window => self.move_window((memory, look_up), passed, supplies, out)?,
+            Home::OwnKey | Home::AsInScope => (self.forward(&*memory.commons, passed, supplies, out))
+                .or_else(|| self.relate_last(memory, supplies, (out, first))),
+        })
+    }
+
+    /// Takes back the events from an index on, if they need related rows that have yet to be read.
+    fn relate_last(
+        &self,
+        memory: &mut Memory,
+        supplies: &Supplies,
+        (out, first): (&mut Vec<Event>, usize),
+    ) -> Option<Need> {
+        (supplies.must_relate && !self.relate_now(memory, &out[first..])).then(|| {
+            out.truncate(first);
+            Need::RelatedRows
+        })
     }
 
     fn forward(
@@ -262,60 +289,76 @@ impl Lens {
 
     fn move_window(
         &self,
-        memory: &mut Memory,
+        (memory, look_up): (&mut Memory, LookUp<'_>),
         passed: &[Passed<'_>],
         supplies: &Supplies,
         out: &mut Vec<Event>,
     ) -> Result<Option<Need>, GivesUp> {
-        let read = supplies.rows.as_ref().map(|rows| self.window_of(rows)).transpose()?;
-        let fence = match (&read, &memory.window) {
-            (Some(window), _) => window.fence(),
-            (None, Some(packed)) => packed.fence.as_ref(),
+        let (empty, mut written, mut draft, first) = (Window::default(), SmallVec::new(), None, out.len());
+        let window = match (&supplies.rows, &memory.window) {
+            (Some(rows), _) => {
+                self.inside(draft.insert(self.draft_of(rows)?).fence.as_ref(), passed, &mut written)?;
+                &empty
+            }
+            (None, Some(window)) => {
+                self.inside(window.fence.as_ref(), passed, &mut written)?;
+                window
+            }
             (None, None) => return Ok(Some(Need::Window)),
         };
-        let written = self.inside(fence, passed)?;
         if written.is_empty() {
-            read.into_iter().for_each(|window| memory.keep(window, self));
+            draft.iter_mut().for_each(|draft| memory.remember(self, draft));
             return Ok(None);
         }
-        let mut window =
-            read.or_else(|| memory.window.as_ref().map(|it| it.unpack())).expect("it has a fence");
-        let Candidate { position, xid, .. } = *passed[0].of_scope.candidate;
-        let (transaction, next) = (((position, xid), &written[..]), supplies.next_rows.as_deref());
-        let packed = match self.step(&mut window, transaction, next, (&*memory.commons, out))? {
-            Step::NeedsRows => {
-                memory.is_moving = true;
+        let mut draft = draft.unwrap_or_else(|| window.draft());
+        let rows = (&written[..], supplies.next_rows.as_deref());
+        let has_fence = match self.step((window, &mut draft), rows, (&*memory.commons, look_up), out)? {
+            Step::NeedsRows(lack) => {
+                match lack {
+                    Lack::LastRows => memory.is_moving = true,
+                    Lack::WholeRow => memory.misses = memory.misses.saturating_add(1),
+                    Lack::Margin => {}
+                }
+                memory.window = None;
                 return Ok(Some(Need::Window));
             }
             Step::NeedsNext(edge, count) => return Ok(Some(Need::NextRows(edge, count))),
-            Step::Done(has_fence) => has_fence.then(|| memory.pack(&window, self)),
+            Step::Done { has_looked_up, has_fence } => {
+                memory.misses = if has_looked_up { 0 } else { memory.misses };
+                has_fence
+            }
         };
-        drop(window);
-        match packed {
-            Some(packed) => memory.replace(packed),
-            None => (memory.window, memory.is_moving) = (None, true),
+        if let Some(need) = self.relate_last(memory, supplies, (out, first)) {
+            return Ok(Some(need));
+        } else if !has_fence {
+            (memory.window, memory.is_moving) = (None, true);
+        } else if supplies.rows.is_some() {
+            memory.remember(self, &mut draft);
+        } else {
+            memory.update(self, &mut draft);
         }
         Ok(None)
     }
 
-    /// The rows of which some version is not beyond the fence.
+    /// Adds the rows of which some version is not beyond the fence.
     fn inside<'e>(
         &self,
         fence: Option<&SortKey>,
         passed: &[Passed<'e>],
-    ) -> Result<Vec<Written<'e>>, GivesUp> {
-        let mut written = Vec::new();
+        written: &mut SmallVec<[Written<'e>; 2]>,
+    ) -> Result<(), GivesUp> {
         for Passed { rows, of_scope, .. } in passed {
-            let [before, after] =
-                rows.map(|row| row.map(|row| Ok((self.order().key(row)?, row))).transpose());
-            let sides = [before, after].map(|side: Result<_, GivesUp>| {
-                side.map(|side| side.filter(|(key, _)| fence.is_none_or(|fence| key <= fence)))
-            });
-            let [before, after] = sides;
-            let sides = [before?, after?];
-            written.extend(sides.iter().any(Option::is_some).then_some(Written(sides, &of_scope.candidate)));
+            let mut sides = [None, None];
+            for (side, row) in sides.iter_mut().zip(rows) {
+                let Some(row) = *row else { continue };
+                let key = self.order().key(row)?;
+                *side = fence.is_none_or(|fence| key <= *fence).then_some((key, row));
+            }
+            if sides.iter().any(Option::is_some) {
+                written.push(Written(sides, &of_scope.candidate));
+            }
         }
-        Ok(written)
+        Ok(())
     }
 
     async fn supply<S: Source>(
@@ -335,6 +378,7 @@ impl Lens {
                 let reach = self.reach(source, position).await?;
                 supplies.next_rows = Some(self.first_rows(source, &reach, [from, to], count).await?);
             }
+            Need::RelatedRows => unreachable!("a step that can read relates its events afterwards"),
             Need::Home(first) => {
                 let leaving = passed.iter().enumerate().skip(first).filter(|(_, it)| it.rows[1].is_none());
                 let mut places = Vec::new();

@@ -1,61 +1,57 @@
 //! Collects what one transaction did to a window's rows, and makes its events.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use sv_engine::{Candidate, Event, Operation};
-use sv_model::{Cursor, Group, Key, Position, Row, Xid};
+use sv_model::{Key, Position, Row, Xid};
 
-use crate::fit::Lens;
+use crate::fit::{Lens, window_group};
+use crate::source::Commons;
 
-/// By primary key.
+/// A row may be in it twice: once as the transaction wrote it, and once as it was read afterwards.
 #[derive(Default)]
-pub(crate) struct Difference(BTreeMap<Key, Change>);
+pub(crate) struct Difference<'r>(SmallVec<[Change<'r>; 4]>);
 
-#[derive(Default)]
-struct Change {
-    /// The row as the result had it before a transaction and has it after, with the group under which it is sent.
-    sides: [Option<(Group, Row)>; 2],
-    /// One with those rows, which other queries send too.
-    shared: Option<Arc<Candidate>>,
+struct Change<'r> {
+    primary_key: Cow<'r, Key>,
+    /// The row as the result had it before the transaction, and has it after.
+    sides: [Option<Cow<'r, Row>>; 2],
+    /// It is set if the transaction wrote the row.
+    of_scope: Option<&'r Arc<Candidate>>,
 }
 
 pub(crate) const BEFORE: usize = 0;
 pub(crate) const AFTER: usize = 1;
 
-impl Difference {
-    /// The row is `None` if the result lacks it on that side.
-    pub fn set(&mut self, side: usize, Cursor { group, primary_key, .. }: Cursor, row: Option<Row>) {
-        self.0.entry(primary_key).or_default().sides[side] = row.map(|row| (group, row));
+impl<'r> Difference<'r> {
+    /// A row is `None` if the result lacks it on that side.
+    pub fn add_written(&mut self, of_scope: &'r Arc<Candidate>, sides: [Option<&'r Row>; 2]) {
+        let (primary_key, sides) =
+            (Cow::Borrowed(&of_scope.primary_key), sides.map(|row| row.map(Cow::Borrowed)));
+        self.0.push(Change { primary_key, sides, of_scope: Some(of_scope) });
     }
 
-    /// Notes that a row has left the result, unless the transaction wrote it and it has been set already.
-    pub fn push_out(&mut self, Cursor { group, primary_key, .. }: Cursor, row: Row) {
-        self.0.entry(primary_key).or_insert(Change { sides: [Some((group, row)), None], shared: None });
-    }
-
-    /// Has a row that the transaction wrote sent as this candidate.
-    pub fn share(&mut self, candidate: Arc<Candidate>) {
-        if let Some(change) = self.0.get_mut(&candidate.primary_key) {
-            change.shared = Some(candidate);
-        }
+    /// Notes a row that the result has only on one side, because of what was done to others. Call it after the written rows.
+    pub fn add_displaced(&mut self, lens: &Lens, side: usize, row: Cow<'r, Row>) {
+        let (primary_key, mut sides) = (Cow::Owned(lens.plan.table.primary_key_of(&row)), [None, None]);
+        sides[side] = Some(row);
+        self.0.push(Change { primary_key, sides, of_scope: None });
     }
 
     /// Adds the events, in the order of the stream.
-    pub fn write(self, lens: &Lens, (position, xid): (Position, Xid), out: &mut Vec<Event>) {
-        let first = out.len();
-        for (primary_key, Change { sides: [before, after], shared }) in self.0 {
-            let Some(group) = after.as_ref().or(before.as_ref()).map(|(group, _)| group.clone()) else {
-                continue;
+    pub fn write(&mut self, lens: &Lens, at: (Position, Xid), commons: &dyn Commons, out: &mut Vec<Event>) {
+        self.0.sort_by(|one, other| one.primary_key.cmp(&other.primary_key));
+        for same in self.0.chunk_by(|one, other| one.primary_key == other.primary_key) {
+            let rows = [BEFORE, AFTER].map(|side| same.iter().find_map(|it| it.sides[side].as_deref()));
+            let Some(operation) = lens.operation(rows[BEFORE], rows[AFTER]) else { continue };
+            let candidate = match same[0].of_scope {
+                Some(of_scope) => commons.copy(of_scope, &lens.plan, window_group()),
+                None => commons.displaced(&lens.plan, at, (window_group(), &same[0].primary_key), rows),
             };
-            let [before, after] = [before, after].map(|side| side.map(|(_, row)| row));
-            if let Some(operation) = lens.operation(before.as_ref(), after.as_ref()) {
-                let own =
-                    || Candidate::changed(Cursor { position, group, primary_key }, xid, before, after).into();
-                out.push(Event::of_row(operation, &shared.unwrap_or_else(own)));
-            }
+            out.push(Event::of_row(operation, &candidate));
         }
-        out[first..].sort_by(|one, other| one.candidate.group.cmp(&other.candidate.group));
     }
 }
 

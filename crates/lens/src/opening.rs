@@ -41,7 +41,7 @@ impl Lens {
     ) -> Result<Opened, S::Error> {
         if self.plan.window.is_some() {
             let first = self.window_at(source, at).await?;
-            memory.keep(self.window_of(&first)?, self);
+            memory.remember(self, &mut self.draft_of(&first)?);
             let mut rows = first.rows;
             rows.truncate(self.limit());
             if let Some(after) = after {
@@ -106,8 +106,11 @@ impl Lens {
 
     pub(crate) async fn window_at<S: Source>(&self, source: &S, at: Position) -> Result<FirstRows, S::Error> {
         let reach = self.reach(source, at).await?;
-        let has_margin = source.are_many(reach.groups.len());
-        Ok(FirstRows { rows: self.first_in(source, &reach, self.room(has_margin)).await?, has_margin })
+        let has_many_groups = source.are_many(reach.groups.len());
+        Ok(FirstRows {
+            rows: self.first_in(source, &reach, self.room(has_many_groups)).await?,
+            has_many_groups,
+        })
     }
 
     /// A window's first so many rows in some groups.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sv_engine::Candidate;
 use sv_limits::{Account, Fuel};
-use sv_model::{Cursor, EvalError, Group, Page, Position, Row, Want};
+use sv_model::{Cursor, EvalError, Group, Key, Page, Position, Row, Want, Xid};
 use sv_query::{Filter, Fold, Plan};
 
 use crate::fit::Lens;
@@ -41,7 +41,19 @@ pub trait Commons: Send + Sync {
 
     /// A scope's change as a query sends it. All the queries of one format should get the same copy, so that it is encoded once.
     fn copy(&self, of_scope: &Arc<Candidate>, plan: &Plan, group: Group) -> Arc<Candidate>;
+
+    /// The same for a row that a transaction has not written, but has pushed out of a window or let into one.
+    fn displaced(
+        &self,
+        plan: &Plan,
+        transaction: (Position, Xid),
+        place: (Group, &Key),
+        rows: [Option<&Row>; 2],
+    ) -> Arc<Candidate>;
 }
+
+/// Gives the row of a group that has a primary key at a position, if that needs no read.
+pub type LookUp<'a> = &'a dyn Fn(&Group, &Key, Position) -> Option<Row>;
 
 /// One scope's views, and the store. Every answer is exact at the position that is asked for.
 pub trait Source: Sync {
@@ -85,13 +97,16 @@ pub trait Source: Sync {
         after: Option<Cursor>,
     ) -> impl Future<Output = Result<Page, Self::Error>> + Send;
 
+    /// See [`LookUp`].
+    fn look_up(&self, group: &Group, primary_key: &Key, at: Position) -> Option<Row>;
+
     /// One that has no groups yet.
     fn watch(&self) -> Box<dyn Watch>;
 
     /// The sum of the [tallies](Lens::tally) of any parts that the groups are divided into.
     fn fold(&self, lens: &Lens, reach: &Reach) -> impl Future<Output = Result<Fold, Self::Error>> + Send;
 
-    /// Whether a read of so many groups costs enough for a window to keep more rows than it needs.
+    /// Whether a read of so many groups costs enough for a window to keep all its rows whole.
     fn are_many(&self, groups: usize) -> bool;
 
     fn page_bytes(&self) -> usize;

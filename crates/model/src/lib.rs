@@ -52,7 +52,7 @@ pub use policies::{Policies, TablePolicies};
 pub use position::{Epoch, Mark, Position, Xid};
 pub use printing::one_line;
 pub use read::{Cursor, Item, Page, Priority, Want};
-pub use row::{Cell, Cells, Row, Slot, WIDE_VALUE_BYTES};
+pub use row::{Cell, Cells, Row, Slot, WIDE_VALUE_BYTES, write_cell};
 pub use skews::{LEAST_SKEW_SECONDS, Skews};
 pub use statistics::{ColumnStatistics, Revision};
 pub use witness::{CommitTime, CommitTimes, Witness};

@@ -303,6 +303,16 @@ impl SortKey {
         self.collated_texts().filter_map(|collated| Some((collated, collated.long.as_deref()?)))
     }
 
+    /// The whole key as bytes, unless it is collated.
+    pub fn plain(&self) -> Option<&[u8]> {
+        self.1.is_none().then_some(&self.0)
+    }
+
+    /// The inverse of [`SortKey::plain`].
+    pub fn from_plain(bytes: &[u8]) -> SortKey {
+        SortKey(SmallVec::from_slice(bytes), None)
+    }
+
     /// Whether it has a text that only a library can compare.
     pub fn is_collated(&self) -> bool {
         self.1.is_some()

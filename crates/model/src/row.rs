@@ -86,9 +86,18 @@ impl Row {
 
     /// Returns a copy in which every cell outside `slots` is NULL. The slots must be ascending.
     pub fn keep(&self, slots: &[Slot]) -> Row {
+        Row::new(self.kept_cells(slots))
+    }
+
+    /// Gives `write` the encoding of that copy, in parts.
+    pub fn write_kept(&self, slots: &[Slot], mut write: impl FnMut(&[u8])) {
+        self.kept_cells(slots).for_each(|cell| write_cell(cell, &mut write));
+    }
+
+    fn kept_cells(&self, slots: &[Slot]) -> impl Iterator<Item = Cell<'_>> {
         let mut cells = self.cells();
         let end = slots.last().map_or(0, |last| last + 1);
-        Row::new((0..end).map(|slot| cells.next().flatten().filter(|_| slots.contains(&slot))))
+        (0..end).map(move |slot| cells.next().flatten().filter(|_| slots.contains(&slot)))
     }
 }
 
@@ -98,7 +107,9 @@ impl fmt::Debug for Row {
     }
 }
 
-pub(crate) fn write_cell(cell: Cell<'_>, mut write: impl FnMut(&[u8])) {
+/// Gives `write` one cell's encoding, in parts.
+#[inline]
+pub fn write_cell(cell: Cell<'_>, mut write: impl FnMut(&[u8])) {
     let mut header = cell.map_or(0, |text| text.len() + 1);
     while header >= 0x80 {
         write(&[header as u8 | 0x80]);

@@ -82,7 +82,7 @@ impl RowCache {
         self.groups().memory.bytes()
     }
 
-    fn groups(&self) -> &Groups {
+    pub(crate) fn groups(&self) -> &Groups {
         &self.shared.fills.groups
     }
 

@@ -59,7 +59,7 @@ impl Arranged {
         self.has_ended.load(Acquire)
     }
 
-    fn reaches(&self, history: SourceHistory, position: Position) -> bool {
+    pub fn reaches(&self, history: SourceHistory, position: Position) -> bool {
         self.history == history && position.0 <= self.frontier.load(Acquire) && !self.has_ended()
     }
 }

@@ -24,7 +24,7 @@ use crate::underway::{Doing, PATIENCE, Underway};
 /// The store answers a read that would take more changes than this from one group. So it does a shared move that would
 /// first have to apply so many, or to sort so many rows.
 pub(crate) const MOST_AT_ONCE: usize = 8192;
-const WORK_UNDER_LOCK: usize = 1024;
+pub(crate) const WORK_UNDER_LOCK: usize = 1024;
 
 /// What one read asks of each of its groups.
 pub(crate) struct Question<'a> {

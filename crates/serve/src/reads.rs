@@ -163,6 +163,10 @@ impl Gateway {
         Arc::new(Gateway { rows, lease, turns, large_rows, is_out_of_reach })
     }
 
+    pub fn rows(&self) -> &RowCache {
+        &self.rows
+    }
+
     /// A read that a lens makes. The subscription is charged for any page that there was no room for.
     pub async fn read_for_client(
         &self,

@@ -11,15 +11,15 @@ use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 
 use super::frames::NodeFrame;
 use crate::link::orders::Encoding;
+use crate::stream::spare;
 use crate::transport::gzip::{self, Gzip, WORTH_COMPRESSING_BYTES};
 
 pub const MAX_CONTROL_BYTES: usize = 125;
 
 pub fn encode(frames: &[NodeFrame], encoding: Encoding, gzip: &mut Option<Gzip>) -> Bytes {
-    match encoding {
-        Encoding::WebSocket { deflates } => as_messages(frames, deflates).into(),
-        Encoding::Events => as_events(frames, gzip),
-    }
+    let mut encoder = Encoder::new(encoding);
+    frames.iter().for_each(|frame| encoder.add(frame, gzip));
+    encoder.take(gzip)
 }
 
 /// A heartbeat's bytes, if they are the same wherever they are written.
@@ -31,40 +31,127 @@ pub fn heartbeat(encoding: Encoding, gzip: Option<Gzip>) -> Option<&'static [u8]
     gzip.is_none().then(|| &BYTES[usize::from(encoding == Encoding::Events)][..])
 }
 
-fn as_messages(frames: &[NodeFrame], deflates: bool) -> Vec<u8> {
-    let mut out = Vec::with_capacity(frames.iter().map(|frame| frame.bytes() + 64).sum());
-    for frame in frames {
-        let (is_first, is_final) = frame.edges();
-        let header = FrameHeader {
-            is_final,
-            ..header_of(OpCode::Data(if is_first { Data::Text } else { Data::Continue }))
-        };
-        frame.with_text(|parts| {
-            if !deflates || is_first && is_final && frame.bytes() < WORTH_COMPRESSING_BYTES {
-                return write_frame(&mut out, header, parts);
+/// Puts one write together at a time. It has no buffer between two.
+pub struct Encoder {
+    encoding: Encoding,
+    out: Vec<u8>,
+    /// How much at the end of `out` is text that has yet to be given to the response's gzip.
+    plain_bytes: usize,
+}
+
+/// Whether some text begins its frame, whether it ends it, and whether other clients may be sent a part of it.
+#[derive(Clone, Copy)]
+struct Kind {
+    is_first: bool,
+    is_last: bool,
+    is_shared: bool,
+}
+
+impl Encoder {
+    pub fn new(encoding: Encoding) -> Encoder {
+        Encoder { encoding, out: Vec::new(), plain_bytes: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.out.is_empty()
+    }
+
+    pub fn add(&mut self, frame: &NodeFrame, gzip: &mut Option<Gzip>) {
+        // A page has its shape's id and offset, so nobody else is sent the same text.
+        let ((is_first, is_last), is_shared) = (frame.edges(), !matches!(frame, NodeFrame::Text(_)));
+        frame.with_text(|parts| self.write(parts, Kind { is_first, is_last, is_shared }, gzip));
+        let control = |code| header_of(OpCode::Control(code));
+        match (frame, self.encoding) {
+            (NodeFrame::Pong(payload), Encoding::WebSocket { .. }) => {
+                write_frame(&mut self.out, control(Control::Pong), &[payload])
             }
-            let mut deflated = Vec::new();
-            // A page has its shape's id and offset, so nobody else is sent the same text.
-            let write =
-                if let NodeFrame::Text(_) = frame { gzip::write_unshared } else { gzip::write_blocks };
-            parts.iter().for_each(|part| write(&mut deflated, part));
-            // A message ends with an empty block, of which the receiver supplies all but the first byte.
-            deflated.extend(is_final.then_some(0));
-            write_frame(&mut out, FrameHeader { rsv1: is_first, ..header }, &[&deflated]);
-        });
-        match frame {
-            NodeFrame::Pong(payload) => {
-                write_frame(&mut out, header_of(OpCode::Control(Control::Pong)), &[payload])
-            }
-            NodeFrame::Closed(close) => {
+            (NodeFrame::Closed(close), Encoding::WebSocket { .. }) => {
                 let reason = &close.reason()[..close.reason().floor_char_boundary(MAX_CONTROL_BYTES - 2)];
                 let payload = [&close.code().to_be_bytes(), reason.as_bytes()];
-                write_frame(&mut out, header_of(OpCode::Control(Control::Close)), &payload);
+                write_frame(&mut self.out, control(Control::Close), &payload);
             }
-            NodeFrame::Changes(..) | NodeFrame::Part { .. } | NodeFrame::Text(_) => {}
+            _ => {}
         }
     }
-    out
+
+    /// Adds a whole frame, of which other clients may be sent the longest part.
+    pub fn add_text(&mut self, parts: &[&[u8]], gzip: &mut Option<Gzip>) {
+        self.write(parts, Kind { is_first: true, is_last: true, is_shared: true }, gzip);
+    }
+
+    pub fn take(&mut self, gzip: &mut Option<Gzip>) -> Bytes {
+        if let (Some(gzip), Encoding::Events) = (gzip, self.encoding) {
+            self.compress_plain(gzip);
+            gzip::flush(&mut self.out);
+        }
+        let out = std::mem::take(&mut self.out);
+        if out.capacity() > spare::MOST_BYTES {
+            return out.into();
+        }
+        let bytes = Bytes::copy_from_slice(&out);
+        spare::give(out);
+        bytes
+    }
+
+    fn write(&mut self, parts: &[&[u8]], kind: Kind, gzip: &mut Option<Gzip>) {
+        if self.out.capacity() == 0 {
+            self.out = spare::take();
+        }
+        match self.encoding {
+            Encoding::WebSocket { deflates } => self.write_message(parts, kind, deflates),
+            Encoding::Events => self.write_event(parts, kind, gzip),
+        }
+    }
+
+    fn write_message(
+        &mut self,
+        parts: &[&[u8]],
+        Kind { is_first, is_last, is_shared }: Kind,
+        deflates: bool,
+    ) {
+        let opcode = OpCode::Data(if is_first { Data::Text } else { Data::Continue });
+        let header = FrameHeader { is_final: is_last, ..header_of(opcode) };
+        let is_short = parts.iter().all(|part| part.len() < WORTH_COMPRESSING_BYTES);
+        if !deflates || is_first && is_last && is_short {
+            return write_frame(&mut self.out, header, parts);
+        }
+        let (mut deflated, write) =
+            (spare::take(), if is_shared { gzip::write_blocks } else { gzip::write_unshared });
+        parts.iter().for_each(|part| write(&mut deflated, part));
+        // A message ends with an empty block, of which the receiver supplies all but the first byte.
+        deflated.extend(is_last.then_some(0));
+        write_frame(&mut self.out, FrameHeader { rsv1: is_first, ..header }, &[&deflated]);
+        spare::give(deflated);
+    }
+
+    fn write_event(
+        &mut self,
+        parts: &[&[u8]],
+        Kind { is_first, is_last, .. }: Kind,
+        gzip: &mut Option<Gzip>,
+    ) {
+        let (start, end) = (if is_first { "data: " } else { "" }, if is_last { "\n\n" } else { "" });
+        for part in [&[start.as_bytes()], parts, &[end.as_bytes()]].into_iter().flatten() {
+            match gzip.as_mut().filter(|_| part.len() >= WORTH_COMPRESSING_BYTES) {
+                Some(gzip) => {
+                    self.compress_plain(gzip);
+                    gzip.write(&mut self.out, part);
+                }
+                None => {
+                    self.out.extend_from_slice(part);
+                    self.plain_bytes += if gzip.is_some() { part.len() } else { 0 };
+                }
+            }
+        }
+    }
+
+    fn compress_plain(&mut self, gzip: &mut Gzip) {
+        let (mut text, start) = (spare::take(), self.out.len() - std::mem::take(&mut self.plain_bytes));
+        text.extend_from_slice(&self.out[start..]);
+        self.out.truncate(start);
+        gzip.write(&mut self.out, &text);
+        spare::give(text);
+    }
 }
 
 fn header_of(opcode: OpCode) -> FrameHeader {
@@ -72,29 +159,8 @@ fn header_of(opcode: OpCode) -> FrameHeader {
 }
 
 fn write_frame(out: &mut Vec<u8>, header: FrameHeader, payload: &[&[u8]]) {
-    header.format(payload.iter().map(|part| part.len() as u64).sum(), out).expect("memory takes any write");
+    let length = payload.iter().map(|part| part.len()).sum::<usize>();
+    out.reserve(header.len(length as u64) + length);
+    header.format(length as u64, out).expect("memory takes any write");
     payload.iter().for_each(|part| out.extend_from_slice(part));
-}
-
-fn as_events(frames: &[NodeFrame], gzip: &mut Option<Gzip>) -> Bytes {
-    let mut out = Vec::new();
-    let mut text = Vec::with_capacity(frames.iter().map(|frame| frame.bytes() + 64).sum());
-    for frame in frames {
-        let (is_first, is_last) = frame.edges();
-        let (start, end) = (if is_first { "data: " } else { "" }, if is_last { "\n\n" } else { "" });
-        frame.with_text(|parts| {
-            for part in [&[start.as_bytes()], parts, &[end.as_bytes()]].into_iter().flatten() {
-                match gzip.as_mut().filter(|_| part.len() >= WORTH_COMPRESSING_BYTES) {
-                    Some(gzip) => {
-                        gzip.write(&mut out, &std::mem::take(&mut text));
-                        gzip.write(&mut out, part);
-                    }
-                    None => text.extend_from_slice(part),
-                }
-            }
-        });
-    }
-    let Some(open) = gzip else { return text.into() };
-    out.extend(open.piece(&text));
-    out.into()
 }

@@ -17,7 +17,7 @@ use crate::stream::handle;
 use crate::stream::layout::Layout;
 use crate::stream::offset::{self, Offset};
 use crate::stream::schema::{schema, with_rule};
-use crate::stream::text::Text;
+use crate::stream::spare;
 use crate::transport::body::Body;
 use crate::transport::problem::Problem;
 
@@ -176,10 +176,7 @@ impl From<Close> for Problem {
 }
 
 pub enum NodeFrame {
-    /// A JSON array of messages. It is kept apart from the rest of its frame, because many clients are sent the same
-    /// array, and can share its compressed form.
-    Changes(ShapeId, Text),
-    /// Some of the text of a frame that has a long change. See [`into_writes`].
+    /// Some of the text of a frame that has a long change.
     Part { text: Bytes, is_first: bool, is_last: bool },
     /// The whole text of any other frame.
     Text(Vec<u8>),
@@ -220,7 +217,7 @@ impl NodeFrame {
 
     /// It is written by hand, since there is one for nearly every delivery.
     pub fn checkpoint(Checkpoint { position, witness, joined, is_behind }: &Checkpoint) -> NodeFrame {
-        let mut text = Vec::with_capacity(80);
+        let mut text = spare::take();
         text.extend_from_slice(br#"{"type":"checkpoint","position":""#);
         text.extend_from_slice(itoa::Buffer::new().format(position.0).as_bytes());
         text.push(b'"');
@@ -270,23 +267,15 @@ impl NodeFrame {
     /// Roughly the length of its text.
     pub fn bytes(&self) -> usize {
         match self {
-            NodeFrame::Changes(_, messages) => messages.bytes(),
             NodeFrame::Part { text, .. } => text.len(),
             NodeFrame::Text(text) | NodeFrame::Pong(text) => text.len(),
             NodeFrame::Closed(close) => close.reason().len(),
         }
     }
 
-    /// Gives `write` the frame's text in parts, of which only the longest can be the same for many clients. A pong
-    /// has no text.
+    /// Gives `write` the frame's text, unless it is a pong.
     pub fn with_text(&self, write: impl FnOnce(&[&[u8]])) {
         match self {
-            NodeFrame::Changes(id, messages) => {
-                assert!(messages.shared.is_empty(), "such a frame is written in parts");
-                let mut number = itoa::Buffer::new();
-                let id = number.format(*id).as_bytes();
-                write(&[br#"{"type":"changes","id":"#, id, br#","messages":"#, &messages.own, b"}"]);
-            }
             NodeFrame::Part { text, .. } => write(&[text]),
             NodeFrame::Text(text) => write(&[text]),
             NodeFrame::Pong(_) => {}
@@ -298,23 +287,9 @@ impl NodeFrame {
     }
 }
 
-/// Frames are written together, but a write is a copy. So a frame that has a long change is divided into small parts.
-pub fn into_writes(frames: Vec<NodeFrame>) -> impl Iterator<Item = Vec<NodeFrame>> {
-    let is_long = |frame: &NodeFrame| matches!(frame, NodeFrame::Changes(_, text) if !text.shared.is_empty());
-    let (whole, divided) =
-        if frames.iter().any(is_long) { (None, Some(frames)) } else { (Some(frames), None) };
-    let parts = |frame| {
-        let NodeFrame::Changes(id, messages) = frame else { return vec![frame] };
-        let start = format!(r#"{{"type":"changes","id":{id},"messages":"#).into();
-        let mut parts = vec![NodeFrame::Part { text: start, is_first: true, is_last: false }];
-        parts.extend(messages.into_pieces().map(|text| NodeFrame::Part {
-            text,
-            is_first: false,
-            is_last: false,
-        }));
-        parts.push(NodeFrame::Part { text: Bytes::from_static(b"}"), is_first: false, is_last: true });
-        parts
-    };
-    let divided = divided.map(|frames| Box::new(frames.into_iter().flat_map(parts).map(|part| vec![part])));
-    whole.into_iter().chain(divided.into_iter().flatten())
+/// Gives `write` the text of a frame with a JSON array of messages. That is a part of its own, because many clients are sent the
+/// same array, and can share its compressed form.
+pub fn with_text_of_changes(id: ShapeId, messages: &[u8], write: impl FnOnce(&[&[u8]])) {
+    let mut number = itoa::Buffer::new();
+    write(&[br#"{"type":"changes","id":"#, number.format(id).as_bytes(), br#","messages":"#, messages, b"}"]);
 }

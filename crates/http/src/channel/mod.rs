@@ -14,6 +14,7 @@ pub mod local;
 mod member;
 pub mod names;
 pub mod opening;
+mod output;
 mod poll;
 pub mod post;
 pub mod queueing;

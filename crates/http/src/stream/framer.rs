@@ -76,6 +76,11 @@ impl Framer {
         Framer { dialect, ..self }
     }
 
+    /// A new one that begins its first piece in an empty buffer.
+    pub fn writing_to(self, piece: Vec<u8>) -> Framer {
+        Framer { piece, ..self }
+    }
+
     pub fn dialect(&self) -> Dialect {
         self.dialect
     }
@@ -271,17 +276,21 @@ impl Framer {
         self.take()
     }
 
-    /// Takes the finished messages, if there are any, as a JSON array of their own. An open message stays behind.
-    pub fn take_array(&mut self) -> Option<Text> {
+    /// Takes the finished messages as a JSON array of their own, in the parts of a [`Text`]. That is empty if there are none. An
+    /// open message stays behind.
+    pub fn take_array(&mut self) -> (Vec<u8>, Vec<(usize, Bytes)>) {
         let end = if self.open.is_some() { self.latest_at } else { self.piece.len() };
-        let open = self.piece.split_off(end);
+        let open = self.piece[end..].to_vec();
         let mut array = std::mem::replace(&mut self.piece, open);
+        array.truncate(end);
         let shared = self.shared.extract_if(.., |(place, _)| *place < end).collect();
         self.shared.iter_mut().for_each(|(place, _)| *place -= end);
         (self.earlier_bytes, self.latest_at) = (0, 0);
-        *array.first_mut()? = b'[';
-        array.push(b']');
-        Some(Text { own: array.into(), shared })
+        if let Some(first) = array.first_mut() {
+            *first = b'[';
+            array.push(b']');
+        }
+        (array, shared)
     }
 
     /// Marks the open message as the last of its transaction.

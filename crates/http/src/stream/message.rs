@@ -11,6 +11,7 @@ use sv_serve::{Encoding, Event, Operation};
 
 use super::escapes::{write_key_part, write_string};
 use super::layout::Layout;
+use super::spare;
 
 /// Where an event keeps its message in Electric's format.
 pub const ELECTRIC: Encoding = Encoding(0);
@@ -48,7 +49,17 @@ pub fn write_relation(out: &mut Vec<u8>, relation: usize) {
 
 /// The message for a change. The first client that needs it encodes it, and the others reuse that.
 pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
-    event.encoded(ELECTRIC).get_or_init(|| encode_change(plan, event).into())
+    event.encoded(ELECTRIC).get_or_init(|| {
+        let mut text = spare::take();
+        write_change(&mut text, plan, event);
+        let message = if text.capacity() > spare::MOST_BYTES {
+            std::mem::take(&mut text).into()
+        } else {
+            text[..].into()
+        };
+        spare::give(text);
+        message
+    })
 }
 
 /// Appends a message of [`change`], with another number as its `lsn`.
@@ -61,13 +72,11 @@ pub fn write_with_lsn(out: &mut Vec<u8>, change: &[u8], lsn: u64) {
     out.extend_from_slice(&change[start + digits..]);
 }
 
-fn encode_change(plan: &Plan, Event { operation, candidate, .. }: &Event) -> Vec<u8> {
+fn write_change(out: &mut Vec<u8>, plan: &Plan, Event { operation, candidate, .. }: &Event) {
     let (before, after) = (Cells::of(candidate.before.as_ref()), Cells::of(candidate.after.as_ref()));
     let full = plan.replica == ReplicaMode::Full;
     let always = |slot| full || plan.table.primary_key.contains(&slot);
     let changed = |slot| before.get(slot) != after.get(slot);
-    let mut encoded = Vec::with_capacity(512);
-    let out = &mut encoded;
     match operation {
         Operation::Insert => {
             write_key_and_value(out, plan, &after, |_| true);
@@ -95,7 +104,6 @@ fn encode_change(plan: &Plan, Event { operation, candidate, .. }: &Event) -> Vec
     out.extend_from_slice(br#"","txids":["#);
     write_number(out, candidate.xid.into());
     out.push(b']');
-    encoded
 }
 
 fn write_key_and_value(out: &mut Vec<u8>, plan: &Plan, row: &Cells, wanted: impl Fn(Slot) -> bool) {

@@ -13,4 +13,5 @@ pub mod offset;
 mod rule;
 mod runs;
 pub mod schema;
+pub mod spare;
 pub mod text;

@@ -89,7 +89,7 @@ impl Gzip {
     pub fn piece(&mut self, text: &[u8]) -> Vec<u8> {
         let mut out = Vec::with_capacity(text.len().min(8 << 10) + 64);
         self.write(&mut out, text);
-        out.extend_from_slice(&FLUSH);
+        flush(&mut out);
         out
     }
 
@@ -148,6 +148,11 @@ impl Gzip {
         let header = if self.started { &[][..] } else { &HEADER };
         [header, &LAST_BLOCK, &self.checksum.to_le_bytes(), &self.length.to_le_bytes()].concat()
     }
+}
+
+/// Ends a piece, so that the client can decode all of it at once.
+pub fn flush(out: &mut Vec<u8>) {
+    out.extend_from_slice(&FLUSH);
 }
 
 /// Writes deflate blocks that refer to nothing before them, and end on a byte boundary.

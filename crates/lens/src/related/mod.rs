@@ -20,7 +20,7 @@ mod written;
 
 use sv_engine::{Event, OPENING_ROWS, Operation, RelatedPage};
 use sv_limits::{Charge, Class};
-use sv_model::{Cursor, Position, Row, Slot, planted};
+use sv_model::{Cursor, Position, Row, planted};
 
 use self::held::Held;
 use self::step::{Sides, Stage};
@@ -48,17 +48,6 @@ fn sides(Event { operation, candidate, .. }: &Event) -> Sides<'_> {
 impl Lens {
     pub fn has_relations(&self) -> bool {
         !self.plan.relations.is_empty()
-    }
-
-    /// The columns that a window keeps of a row, which it needs when that row is pushed out.
-    pub(crate) fn slots_of_deletes(&self) -> Vec<Slot> {
-        let (mut slots, relations) = (self.order().slots(), self.plan.relations.iter());
-        slots.extend(
-            relations.filter(|it| it.link.parent == 0).flat_map(|it| &it.parent_key.0).map(|it| it.0),
-        );
-        slots.sort_unstable();
-        slots.dedup();
-        slots
     }
 
     /// If it is set, the lens may pass no position after `after` without [`Lens::relate`], whatever its scope's events. It says

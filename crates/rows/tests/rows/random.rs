@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::prelude::*;
 use sv_fixtures::ordered::turn_page;
 use sv_limits::Class;
-use sv_model::{Edge, OrderedRange, Position, Priority, SortType, SourceHistory, Want};
+use sv_model::{Edge, Item, Key, OrderedRange, Position, Priority, SortType, SourceHistory, Want};
 use sv_ports::{Read, Store};
 use sv_rows::RowCache;
 
@@ -28,8 +28,8 @@ struct Run {
     /// Each history, with the positions that have been heard in it.
     heard: Mutex<Vec<(SourceHistory, RangeInclusive<u64>)>>,
     has_ended: AtomicBool,
-    /// The pages that were ready at once, and the others.
-    pages: [AtomicUsize; 2],
+    /// The pages that were ready at once, the others, and the rows that were looked up.
+    pages: [AtomicUsize; 3],
 }
 
 fn task(random: &mut StdRng, id: u64) -> Task {
@@ -146,15 +146,16 @@ impl Run {
                     && matches!(read.want, Want::Rows { .. })
                 {
                     let all = timelines[&name(read.history)].page(&Read { filter: None, ..read.clone() });
-                    let is_known = |item: &sv_model::Item| {
-                        page.filtered_out.contains(&item.group) || page.items.contains(item)
-                    };
+                    let is_known =
+                        |item: &Item| page.filtered_out.contains(&item.group) || page.items.contains(item);
                     assert!(
                         all.items.iter().all(is_known),
                         "seed {}: a group seems to have lost no row",
                         self.seed
                     );
                 }
+                drop(timelines);
+                page.items.last().into_iter().for_each(|item| self.look_up(&cache, &read, item));
                 if page.more.is_none() {
                     break;
                 } else if !turn_page(&mut read.want, &page) {
@@ -162,6 +163,26 @@ impl Run {
                 }
             }
             rest(pause).await;
+        }
+    }
+
+    /// Looks up a row that a read has found, at positions at which the group may have another version of it, or none.
+    fn look_up(&self, cache: &RowCache, read: &Read, item: &Item) {
+        let id = item.new.as_ref().or(item.old.as_ref()).unwrap().cell(ID);
+        let number = str::from_utf8(id.unwrap()).unwrap().parse().unwrap();
+        let group = &read.groups[item.group as usize];
+        for at in [read.want.span().0, read.heard] {
+            let Some(row) = cache.look_up((group, &Key::new([id])), (read.history, at)) else { continue };
+            let whole = first_sync((read.history, read.heard), vec![group.clone()], Want::Rows { at });
+            let whole = Read { limit_bytes: usize::MAX, filter: filter(&[(ID, vec![number])]), ..whole };
+            let expected = self.database.timelines.read()[&name(read.history)].page(&whole);
+            assert_eq!(
+                Vec::from_iter(expected.items.into_iter().flat_map(|it| it.new)),
+                [row],
+                "{}",
+                self.seed
+            );
+            self.pages[2].fetch_add(1, Relaxed);
         }
     }
 
@@ -203,8 +224,8 @@ async fn rest(pause: Duration) {
     if pause.is_zero() { tokio::task::yield_now().await } else { tokio::time::sleep(pause).await }
 }
 
-/// Returns how many pages were ready at once, and how many were not.
-async fn run(seed: u64, [of_writer, of_readers]: [Duration; 2]) -> [usize; 2] {
+/// Returns the counts of [`Run::pages`].
+async fn run(seed: u64, [of_writer, of_readers]: [Duration; 2]) -> [usize; 3] {
     plant_bug();
     let random = &mut StdRng::seed_from_u64(seed);
     let retention = of_writer * *[30, 300, 100_000].choose(random).unwrap();
@@ -234,12 +255,13 @@ fn seeds(by_default: u64) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn every_page_is_the_models() {
-    let (mut ready, mut late) = (0, 0);
+    let (mut ready, mut late, mut looked_up) = (0, 0, 0);
     for seed in 0..seeds(40) {
         let pages = run(seed, [30, 60].map(Duration::from_millis)).await;
-        (ready, late) = (ready + pages[0], late + pages[1]);
+        (ready, late, looked_up) = (ready + pages[0], late + pages[1], looked_up + pages[2]);
     }
     assert!(ready > late / 2 && late > ready / 20, "{ready} pages were ready at once, and {late} were not");
+    assert!(looked_up > ready / 4, "{looked_up} rows were looked up");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]

@@ -42,7 +42,7 @@ use crate::witnesses::Purpose;
 pub enum Update<Error> {
     /// The client keeps the changes aside until a checkpoint of which their shape is a member. There is no
     /// checkpoint while a large transaction is sent in parts, or while only a new shape has anything to hear.
-    Changes(SmallVec<[Changes; 2]>, Option<Checkpoint>),
+    Changes(Vec<Changes>, Option<Checkpoint>),
     /// A shape has left the channel. The client discards the changes that it has kept aside for it.
     Ended(ShapeId, Error),
 }
@@ -220,7 +220,7 @@ impl<S: ChannelShape> Channel<S> {
             self.owes_checkpoint = true;
             // A member may be much further than its lane. The answer then wakes the channel.
             let held = self.members().filter_map(|slot| slot.live_short_of(earlier));
-            let held = held.chain(self.resting.scopes().filter(|it| it.progress().complete() < earlier));
+            let held = held.chain(self.resting.scopes_short_of(earlier));
             if !was_owed && held.filter(|feed| feed.is_held_by_lane() && feed.await_frontier()).count() > 0 {
                 return;
             }
@@ -303,7 +303,8 @@ impl<S: ChannelShape> Channel<S> {
             if self.serve.front().witnesses.starts() != self.starts {
                 return Poll::Ready(Err(Ending::Restarted.into()));
             } else if let Some(update) = update {
-                if self.is_waiting() || self.slots.iter().any(|slot| slot.may_have_more()) {
+                let may_have_more = self.slots.iter().any(|slot| slot.may_have_more());
+                if self.is_waiting() || may_have_more || self.resting.may_have_more() {
                     self.wakeup.set();
                 } else {
                     self.waits.aim_for(Position::default());
@@ -435,13 +436,16 @@ impl<S: ChannelShape> Channel<S> {
         let begun = || self.members().map(Slot::begun).chain(self.positions_of_rests()).min();
         let through = position.or_else(begun).unwrap_or(Position(u64::MAX));
         let through = self.ceiling.map_or(through, |ceiling| through.min(ceiling));
-        let mut changes = SmallVec::<[Changes; 2]>::new();
+        let mut changes = self.resting.take_through(through);
+        self.floor = changes.iter().map(Changes::last_position).fold(self.floor, Position::max);
+        self.owes_checkpoint |= !changes.is_empty();
         for slot in &mut self.slots {
             let Some(taken) = slot.take_through(through) else { continue };
             self.floor = self.floor.max(taken.last_position());
             self.owes_checkpoint |= slot.standing != Standing::Joining;
             changes.push(taken);
         }
+        changes.sort_unstable_by_key(|changes| changes.id);
         let checkpoint = position.map(|position| {
             (self.floor, self.last_checkpoint, self.owes_checkpoint) = (position, position, false);
             self.last_witness = witness.map(|witness| (position, witness));
@@ -474,6 +478,7 @@ impl<S: ChannelShape> Channel<S> {
         let is_possible = is_whole && self.members().all(Slot::is_admitted);
         let is_wanted = self.owes_checkpoint
             || self.was_behind && !self.is_behind(position)
+            || self.resting.unsent().any(|changes| changes.first_position() <= position)
             || self.members().any(|member| member.has_events_through(position))
             || self.slots.iter().any(|slot| slot.can_join_at(position));
         (is_possible && is_wanted && position >= self.cursor).then_some(position)
@@ -481,7 +486,12 @@ impl<S: ChannelShape> Channel<S> {
 
     /// Whether there is something to send as soon as the slowest shape has advanced.
     fn is_waiting(&self) -> bool {
-        self.owes_checkpoint || self.was_behind || self.slots.iter().any(|slot| slot.is_waiting_for_others())
+        self.wants_checkpoint() || self.slots.iter().any(|slot| slot.is_waiting_for_others())
+    }
+
+    /// The same apart from the slots.
+    fn wants_checkpoint(&self) -> bool {
+        self.owes_checkpoint || self.was_behind || self.resting.unsent().next().is_some()
     }
 
     /// Has the channel woken when the shapes that are held up have advanced, even if that brings them no events.
@@ -490,7 +500,7 @@ impl<S: ChannelShape> Channel<S> {
         let needs_others =
             |slot: &Slot<S>| slot.is_waiting_for_others() && slot.live_short_of(goal).is_none();
         if slowest.is_none_or(|slowest| slowest >= goal)
-            && (self.owes_checkpoint || self.was_behind || self.slots.iter().any(|slot| needs_others(slot)))
+            && (self.wants_checkpoint() || self.slots.iter().any(|slot| needs_others(slot)))
         {
             self.waits.aim_for(frontier);
         }
@@ -499,7 +509,7 @@ impl<S: ChannelShape> Channel<S> {
             let is_slowest = slot.standing == Standing::Joining || Some(slot.complete()) == slowest;
             Some((slot.live_short_of(goal)?, is_slowest))
         });
-        let scopes = self.resting.scopes().filter(|scope| scope.progress().complete() < goal);
+        let scopes = self.resting.scopes_short_of(goal);
         let feeds = feeds.chain(scopes.map(|scope| (scope, Some(scope.progress().complete()) == slowest)));
         self.waits.watch(feeds, self.serve.front().earlier_frontier(), &self.wakeup);
     }

@@ -1,14 +1,16 @@
-//! The narrowed queries of a channel that have nothing to do.
+//! The narrowed queries of a channel that keep up with their scope.
 //!
-//! Most of a scope's changes concern few of its queries. So a query that has sent all that it has *rests*: its scope's place
-//! stands for its own, and its slot is not read again until a change passes its [`Guard`].
+//! Such a query *rests*: its scope's place stands for its own, and one read of the scope's tail serves them all. A query is not
+//! touched unless a change passes its [`Guard`], and its slot wakes only if its lens must read or wait.
+
+use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_engine::Event;
 use sv_lens::{Guard, Version};
 use sv_model::Position;
 
-use super::slot::{ChannelShape, ShapeId, Slot};
+use super::slot::{Changes, ChannelShape, ShapeId, Slot};
 use crate::feed::Feed;
 
 /// If there would be more tests of guards than this, every query is woken, and is then held to its user's share of the worker.
@@ -16,12 +18,16 @@ const MOST_TESTS: usize = 8192;
 
 /// The resting queries of one scope, of which there is at least one. They are members of the channel, and current.
 pub(super) struct Rest<S: ChannelShape> {
-    /// It is between transactions, and no event up to there concerns any of the queries.
+    /// It is between transactions, and every query has taken its events up to there.
     scope: Feed,
     /// The scope's count of alerts when the queries were last known to be able to rest.
     alerts: u32,
     /// In the order of their ids.
     queries: Vec<(ShapeId, Guard, Box<Slot<S>>)>,
+    /// The scope is read no further while there are any.
+    unsent: Vec<Changes>,
+    /// Whether the scope had nothing further, the last time that the channel read its shapes.
+    is_drained: bool,
 }
 
 pub(super) struct Resting<S: ChannelShape>(SmallVec<[Rest<S>; 1]>);
@@ -46,34 +52,19 @@ impl<S: ChannelShape> Resting<S> {
                 queries.insert(queries.partition_point(|(id, ..)| *id < slot.id), (slot.id, guard, slot));
             }
             None => {
-                self.0.push(Rest { scope: feed.of_scope(), alerts, queries: vec![(slot.id, guard, slot)] })
+                let (scope, queries) = (feed.of_scope(), vec![(slot.id, guard, slot)]);
+                self.0.push(Rest { scope, alerts, queries, unsent: Vec::new(), is_drained: true })
             }
         }
         None
     }
 
-    /// Takes each scope as far as it has come, and wakes the queries that may have anything to do on the way.
+    /// Takes each scope and its queries as far as it has come, and wakes the queries that cannot get there at once.
     pub fn read(&mut self, mut woken: impl FnMut(Box<Slot<S>>)) {
         for rest in &mut self.0 {
-            let former = rest.position();
-            let live = rest.scope.is_open().then(|| rest.scope.take_live()).flatten();
-            let alerts = rest.scope.client().shared.alerts();
-            let is_alerted = std::mem::replace(&mut rest.alerts, alerts) != alerts;
-            let are_few = |events: &[Event]| {
-                events.len() * rest.queries.len() <= MOST_TESTS && !events.iter().any(Event::is_gap)
-            };
-            match live.filter(|(events, _)| rest.scope.is_current() && are_few(events)) {
-                Some((events, _)) if events.is_empty() && !is_alerted => {}
-                Some((events, _)) => {
-                    let mut rows = SmallVec::<[_; 4]>::from_iter(events.iter().flat_map(Version::all_of));
-                    // An alert is usually for one query's related rows, and that may be on another channel.
-                    let is_wanted = |slot: &Slot<S>, guard: &Guard| {
-                        rows.iter_mut().any(|row| guard.may_pass(row))
-                            || is_alerted && !slot.idle_feed().is_some_and(Feed::may_rest)
-                    };
-                    rest.wake(former, is_wanted, &mut woken);
-                }
-                None => rest.wake(former, |_, _| true, &mut woken),
+            rest.is_drained = rest.unsent.is_empty();
+            if rest.is_drained {
+                rest.read(&mut woken);
             }
         }
         self.0.retain(|rest| !rest.queries.is_empty());
@@ -81,15 +72,44 @@ impl<S: ChannelShape> Resting<S> {
 
     /// Wakes the queries whose ids are wanted.
     pub fn wake(&mut self, is_wanted: impl Fn(ShapeId) -> bool, mut woken: impl FnMut(Box<Slot<S>>)) {
-        self.0
-            .iter_mut()
-            .for_each(|rest| rest.wake(rest.position(), |slot, _| is_wanted(slot.id), &mut woken));
+        self.0.iter_mut().for_each(|rest| rest.wake(rest.position(), &is_wanted, &mut woken));
         self.0.retain(|rest| !rest.queries.is_empty());
     }
 
     /// The feeds that stand for the queries.
     pub fn scopes(&self) -> impl Iterator<Item = &Feed> + Clone {
         self.0.iter().map(|rest| &rest.scope)
+    }
+
+    /// Those that only their subscriptions keep from a position.
+    pub fn scopes_short_of(&self, position: Position) -> impl Iterator<Item = &Feed> + Clone {
+        let is_short = move |rest: &&Rest<S>| rest.unsent.is_empty() && rest.position() < position;
+        self.0.iter().filter(is_short).map(|rest| &rest.scope)
+    }
+
+    pub fn unsent(&self) -> impl Iterator<Item = &Changes> {
+        self.0.iter().flat_map(|rest| &rest.unsent)
+    }
+
+    /// Whether they should be read again, even if no scope wakes the channel.
+    pub fn may_have_more(&self) -> bool {
+        self.0.iter().any(|rest| !rest.is_drained)
+    }
+
+    pub fn take_through(&mut self, position: Position) -> Vec<Changes> {
+        let mut taken = Vec::new();
+        for Rest { unsent, .. } in &mut self.0 {
+            let is_whole = |changes: &Changes| changes.last_position() <= position;
+            if taken.is_empty() && unsent.iter().all(is_whole) {
+                taken = std::mem::take(unsent);
+            } else {
+                taken.extend(unsent.extract_if(.., |it| is_whole(it)));
+                taken.extend(unsent.iter_mut().filter_map(|it| it.split_through(position)));
+                unsent.shrink_to_fit();
+            }
+        }
+        taken.iter_mut().for_each(|changes| changes.has_joined = true);
+        taken
     }
 
     pub fn shapes(&self) -> impl Iterator<Item = (ShapeId, &S)> {
@@ -112,14 +132,63 @@ impl<S: ChannelShape> Rest<S> {
         self.scope.progress().complete()
     }
 
+    fn read(&mut self, woken: &mut impl FnMut(Box<Slot<S>>)) {
+        let former = self.position();
+        let live = self.scope.is_open().then(|| self.scope.take_live()).flatten();
+        let alerts = self.scope.client().shared.alerts();
+        let is_alerted = std::mem::replace(&mut self.alerts, alerts) != alerts;
+        let are_few = |events: &[Event]| {
+            events.len() * self.queries.len() <= MOST_TESTS && !events.iter().any(Event::is_gap)
+        };
+        let Some((events, _)) = live.filter(|(events, _)| self.scope.is_current() && are_few(events)) else {
+            return self.wake(former, |_| true, woken);
+        };
+        // An alert is usually for one query's related rows, and that may be on another channel.
+        let must_look = |(_, _, slot): &&(_, _, Box<Slot<S>>)| !slot.idle_feed().is_some_and(Feed::may_rest);
+        let alerted = self.queries.iter().filter(|_| is_alerted).filter(must_look);
+        let alerted = SmallVec::<[ShapeId; 4]>::from_iter(alerted.map(|(id, ..)| *id));
+        if !alerted.is_empty() {
+            self.wake(former, |id| alerted.binary_search(&id).is_ok(), woken);
+        }
+        let stopped = if events.is_empty() { SmallVec::new() } else { self.pass_on(&events, former) };
+        if !stopped.is_empty() {
+            self.wake(former, |id| stopped.binary_search(&id).is_ok(), woken);
+        }
+    }
+
+    /// Takes the queries through the scope's events since a position, and returns those that have stopped on the way.
+    fn pass_on(&mut self, of_scope: &[Event], former: Position) -> SmallVec<[ShapeId; 4]> {
+        let (span, mut stopped) = ([former, self.position()], SmallVec::new());
+        let mut rows = SmallVec::<[_; 4]>::from_iter(of_scope.iter().flat_map(Version::all_of));
+        let passed =
+            self.queries.iter_mut().filter(|(_, guard, _)| rows.iter_mut().any(|row| guard.may_pass(row)));
+        let mut feeds =
+            SmallVec::<[_; 16]>::from_iter(passed.map(|(id, _, slot)| (*id, slot.resting_feed())));
+        (0..3).for_each(|depth| feeds.iter().for_each(|(_, feed)| feed.glance(depth)));
+        let (mut events, mut parts) = (Vec::new(), SmallVec::<[_; 8]>::new());
+        events.reserve_exact(2 * feeds.len());
+        for (id, feed) in &mut feeds {
+            let first = events.len();
+            stopped.extend((!feed.keep_up(of_scope, span, &mut events)).then_some(*id));
+            parts.extend((events.len() > first).then(|| (first..events.len(), (*id, feed.plan().clone()))));
+        }
+        if !parts.is_empty() {
+            let chunk = Arc::<[Event]>::from(events);
+            self.unsent =
+                parts.into_iter().map(|(range, of)| Changes::among(chunk.clone(), range, of)).collect();
+        }
+        stopped
+    }
+
     fn wake(
         &mut self,
         at: Position,
-        mut is_wanted: impl FnMut(&Slot<S>, &Guard) -> bool,
+        is_wanted: impl Fn(ShapeId) -> bool,
         woken: &mut impl FnMut(Box<Slot<S>>),
     ) {
-        for (_, _, mut slot) in self.queries.extract_if(.., |(_, guard, slot)| is_wanted(slot, guard)) {
-            slot.pass_over(at);
+        for (id, _, mut slot) in self.queries.extract_if(.., |(id, ..)| is_wanted(*id)) {
+            let unsent = self.unsent.iter().position(|changes| changes.id == id);
+            slot.wake(at, unsent.map(|place| self.unsent.remove(place)));
             woken(slot);
         }
     }

@@ -131,21 +131,44 @@ impl Admitted {
 pub struct Changes {
     pub id: ShapeId,
     pub plan: Arc<Plan>,
+    /// Whether a checkpoint of this channel has told the client that the shape is a member.
+    pub has_joined: bool,
     chunk: Arc<[Event]>,
     range: Range<usize>,
 }
 
 impl Changes {
     fn of(id: ShapeId, feed: &Feed, chunk: Arc<[Event]>) -> Option<Changes> {
-        (!chunk.is_empty()).then(|| Changes { id, plan: feed.plan().clone(), range: 0..chunk.len(), chunk })
+        (!chunk.is_empty()).then(|| Changes::among(chunk.clone(), 0..chunk.len(), (id, feed.plan().clone())))
+    }
+
+    /// The chunk may have other shapes' events too.
+    pub(super) fn among(
+        chunk: Arc<[Event]>,
+        range: Range<usize>,
+        (id, plan): (ShapeId, Arc<Plan>),
+    ) -> Changes {
+        Changes { id, plan, has_joined: false, chunk, range }
     }
 
     pub fn events(&self) -> &[Event] {
         &self.chunk[self.range.clone()]
     }
 
+    pub(super) fn first_position(&self) -> Position {
+        self.chunk[self.range.start].candidate.position
+    }
+
     pub(super) fn last_position(&self) -> Position {
         self.chunk[self.range.end - 1].candidate.position
+    }
+
+    /// Takes its events up to a position, if it has any. It must have later ones too.
+    pub(super) fn split_through(&mut self, position: Position) -> Option<Changes> {
+        let (start, count) =
+            (self.range.start, self.events().partition_point(|event| event.candidate.position <= position));
+        self.range.start += count;
+        (count > 0).then(|| Changes { range: start..start + count, ..self.clone() })
     }
 }
 
@@ -349,25 +372,22 @@ impl<S: ChannelShape> Slot<S> {
         }
     }
 
-    /// [`Feed::pass_over`], for a slot that has been idle.
-    pub fn pass_over(&mut self, position: Position) {
+    /// The feed of a slot that rests.
+    pub fn resting_feed(&mut self) -> &mut Feed {
         let Source::Feed(feed) = &mut self.source else { unreachable!("an idle slot has its feed") };
+        feed
+    }
+
+    /// Ends a rest, in which it has had no events up to the position but those that are unsent.
+    pub fn wake(&mut self, position: Position, unsent: Option<Changes>) {
+        let feed = self.resting_feed();
         feed.pass_over(position);
-        self.progress = feed.progress().clone();
+        (self.progress, self.unsent) = (feed.progress().clone(), unsent);
     }
 
     pub fn take_through(&mut self, position: Position) -> Option<Changes> {
-        let unsent = self.unsent.as_mut()?;
-        let count = unsent.events().partition_point(|event| event.candidate.position <= position);
-        match count {
-            0 => None,
-            all if all == unsent.range.len() => self.unsent.take(),
-            count => {
-                unsent.range.start += count;
-                let range = unsent.range.start - count..unsent.range.start;
-                Some(Changes { range, ..unsent.clone() })
-            }
-        }
+        let all = self.unsent.take_if(|unsent| unsent.last_position() <= position);
+        all.or_else(|| self.unsent.as_mut()?.split_through(position))
     }
 
     /// Makes the shape a member at a checkpoint, if it can be one. Returns what the client has yet to be told.
@@ -394,7 +414,7 @@ impl<S: ChannelShape> Slot<S> {
     }
 
     pub fn has_events_through(&self, position: Position) -> bool {
-        self.unsent.as_ref().is_some_and(|unsent| unsent.events()[0].candidate.position <= position)
+        self.unsent.as_ref().is_some_and(|unsent| unsent.first_position() <= position)
     }
 
     pub fn is_admitted(&self) -> bool {

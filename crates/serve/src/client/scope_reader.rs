@@ -7,7 +7,7 @@ use std::time::Duration;
 use sv_engine::{Engine, ReadFailure, Reason, SubscriptionId, TICK, Unanswered};
 use sv_lens::{Lens, Reach, Source, Watch};
 use sv_limits::Fuel;
-use sv_model::{Cursor, Group, Page, Position, Priority, Row, Want};
+use sv_model::{Cursor, Group, Key, Page, Position, Priority, Row, Want};
 use sv_ports::{Read, StoreError};
 use sv_query::{Filter, Fold};
 use tokio::time::{Instant, sleep};
@@ -172,6 +172,10 @@ impl Source for ScopeReader<'_> {
 
     async fn read_unpaid(&self, groups: &[Group], want: Want, after: Option<Cursor>) -> Result<Page, Stop> {
         self.read_for(None, groups, (want, after), None).await
+    }
+
+    fn look_up(&self, group: &Group, primary_key: &Key, at: Position) -> Option<Row> {
+        self.narrowed.look_up((group, primary_key), (self.client.history(), at))
     }
 
     fn watch(&self) -> Box<dyn Watch> {

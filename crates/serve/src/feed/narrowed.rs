@@ -2,11 +2,12 @@
 //!
 //! It moves by whole transactions only. So it can give up at any of its places, and go on with the query's own subscription.
 
+use std::hint::black_box;
 use std::sync::Arc;
 
 use sv_engine::{Event, Progress};
-use sv_lens::{Advanced, Guard};
-use sv_model::{Position, Priority, planted};
+use sv_lens::Guard;
+use sv_model::{Group, Key, Position, Priority, planted};
 
 use super::{Feed, Step};
 use crate::client::ScopeReader;
@@ -39,27 +40,69 @@ impl Feed {
 
     /// As much of a step in the scope's stream as needs no read and little work. It is `None` if that is nothing.
     pub(super) fn narrow_now(&mut self, step: Step) -> Option<Step> {
-        if self.has_related_work(step.reached.complete()) {
-            return None;
-        }
-        let (Some(narrowed), Some(memory)) = (&self.client.narrowed, &mut self.memory) else {
+        if !self.is_narrowed() {
             return Some(step);
-        };
-        narrowed.is_open(&self.client.shared).ok()?;
-        let whole = whole_transactions(&step);
-        if whole.is_empty() {
-            return matches!(step.reached, Progress::Through(_)).then_some(step);
         }
-        let (scheduler, work) = (&self.client.front.scheduler, WORK_AT_ONCE.min(EVENT_WORK * whole.len()));
-        scheduler.try_spend(self.client.payer(), Priority::Move, work).then_some(())?;
-        let mut events = Vec::new();
-        let Ok(Advanced { events: taken, .. }) =
-            narrowed.lens.advance_now(memory, (whole, WORK_AT_ONCE), &mut events)
-        else {
-            drop(memory.take());
+        let (whole, mut events) = (whole_transactions(&step), Vec::new());
+        match self.apply_lens(whole, step.reached.complete(), &mut events)? {
+            0 => (whole.is_empty() && matches!(step.reached, Progress::Through(_))).then_some(step),
+            taken => Some(step.narrowed_to(taken, events)),
+        }
+    }
+
+    /// The same for a feed that rests with its scope, which has had these events on its way from one position to another. It adds
+    /// its own to `out`, and returns whether it has come as far.
+    pub(crate) fn keep_up(
+        &mut self,
+        of_scope: &[Event],
+        [from, to]: [Position; 2],
+        out: &mut Vec<Event>,
+    ) -> bool {
+        self.pass_over(from);
+        let known = of_scope.partition_point(|event| event.candidate.position <= self.progress.complete());
+        let first = out.len();
+        let Some(taken) = self.apply_lens(&of_scope[known..], to, out) else { return false };
+        let next = of_scope.get(known + taken).map(|next| next.candidate.position);
+        self.note_events(&out[first..]);
+        self.pass_over(next.map_or(to, Position::before));
+        next.is_none()
+    }
+
+    /// Returns how many of the events its lens has taken. It is `None` if the lens may not go on at all without waiting.
+    fn apply_lens(&mut self, whole: &[Event], reached: Position, out: &mut Vec<Event>) -> Option<usize> {
+        if self.has_related_work(reached) {
             return None;
-        };
-        (taken > 0).then(|| step.narrowed_to(taken, events))
+        }
+        let (client, narrowed, memory) =
+            (&self.client, self.client.narrowed.as_ref()?, self.memory.as_mut()?);
+        narrowed.is_open(&client.shared).ok()?;
+        if whole.is_empty() {
+            return Some(0);
+        }
+        let (work, first) = (WORK_AT_ONCE.min(EVENT_WORK * whole.len()), out.len());
+        client.front.scheduler.try_spend(client.payer(), Priority::Move, work).then_some(())?;
+        let look_up = |group: &Group, key: &Key, at| narrowed.look_up((group, key), (client.history(), at));
+        let advanced = narrowed.lens.advance_now((memory, &look_up), (whole, WORK_AT_ONCE), out);
+        if advanced.is_err() {
+            drop(memory.take());
+            out.truncate(first);
+        }
+        advanced.ok().map(|it| it.events)
+    }
+
+    /// Reads a little of what its lens needs for a change, for [`sv_engine::prefetch`]. Each depth follows the pointers of the last.
+    pub(crate) fn glance(&self, depth: usize) {
+        let (Some(narrowed), Some(memory)) = (&self.client.narrowed, &self.memory) else { return };
+        match depth {
+            0 => _ = black_box((self.progress.complete(), self.quiet_since, self.client.user)),
+            1 => _ = black_box((narrowed.form.ended.get().is_some(), memory.glance())),
+            _ => {
+                _ = black_box((
+                    narrowed.lens.params().all().first().map(|it| it.len()),
+                    memory.glance_at_rows(&narrowed.lens),
+                ))
+            }
+        }
     }
 
     /// Whether it is a live lens that has nothing to do until a change passes its guard, or its scope is

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use sv_engine::{Ending, Identity, identity};
 use sv_lens::{GivesUp, Lens, Memory};
 use sv_limits::Charge;
-use sv_model::Position;
+use sv_model::{Group, Key, Position, Row, SourceHistory};
 use sv_query::Digest;
 
 pub(crate) use self::audiences::Audiences;
@@ -126,6 +126,11 @@ impl Narrowed {
         } else {
             refusal.clone()
         })
+    }
+
+    /// See [`sv_lens::LookUp`].
+    pub fn look_up(&self, place: (&Group, &Key), at: (SourceHistory, Position)) -> Option<Row> {
+        self.host.node.gateway.rows().look_up(place, at)
     }
 
     /// Finds or makes the query's own subscription, with the same handle.

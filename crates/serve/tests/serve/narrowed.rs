@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use sv_engine::LATEST;
+use sv_fixtures::Metric;
 use sv_model::{Position, Row};
 use sv_serve::{Channel, Config, Feed, Operation, Refusal, Serve, Subscription, Update};
 
@@ -183,6 +184,28 @@ async fn a_list_of_the_newest_rows_reads_once_however_many_enter_it() {
         assert_eq!(changes, [(Operation::Delete, task - 50), (Operation::Insert, task)]);
     }
     assert_eq!(world.0.lock().reads, 1);
+}
+
+/// Without the row cache it reads twice to find that out, and then keeps its margin whole.
+#[tokio::test(start_paused = true)]
+async fn a_window_does_not_read_again_for_rows_that_leave_and_come_back() {
+    for (cached_row_bytes, expected) in [(64 << 20, 0), (0, 2)] {
+        let refills = Metric::named("sharedview_window_refills_total");
+        let _recording = metrics::set_default_local_recorder(&refills);
+        let world = kestrel();
+        world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+        world.commit((0..100).map(|task| put(TASKS, task, 7, 1)));
+        let serve = world.serve(Config { cached_row_bytes, ..with_lenses() }).await;
+        let (_, mut feed) = open(&screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 50").await).await;
+        let (gone, come) = (Operation::Delete, Operation::Insert);
+        for task in 0..50 {
+            for (assignee, [own, other]) in [(2, [gone, come]), (1, [come, gone])] {
+                let end = world.commit([put(TASKS, task, 7, assignee)]);
+                assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(own, task), (other, 50)]);
+            }
+        }
+        assert_eq!(refills.count(), expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]
