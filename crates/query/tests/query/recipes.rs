@@ -302,6 +302,23 @@ fn what_applications_write_is_planned_once() {
     }
 }
 
+#[test]
+fn values_that_are_too_large_together_are_left_to_planning() {
+    let catalog = catalog(0);
+    let nested = (0..5).fold("$1".to_string(), |inner, _| format!("CASE WHEN t = {inner} THEN b END::text"));
+    for filter in
+        [["t <> $1"; 40].join(" AND "), format!("{nested} = 't'"), "t = ANY(string_to_array($1, 'x'))".into()]
+    {
+        let mut templates = Templates::new(&catalog, KeyChoice::Any);
+        let mut ask = |bytes: usize| {
+            let (filter, params) = (Some(filter.clone()), [(1, "x".repeat(bytes))].into());
+            let narrowing = Some(Narrowing { filter, params, ..Narrowing::default() }.into());
+            templates.ask(&Shape { narrowing, ..schema::shape("a", "i4 = 1", &[]) })
+        };
+        assert!(Vec::from_iter((0..20).map(|power| ask(1 << power))).last().unwrap().is_err(), "{filter}");
+    }
+}
+
 /// Random values seldom meet these bounds and coincidences. The first values of each text give a recipe.
 #[test]
 fn a_recipe_gives_up_just_where_planning_takes_another_course() {

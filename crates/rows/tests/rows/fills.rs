@@ -81,6 +81,22 @@ async fn a_move_waits_for_no_fill_of_other_groups_and_another_reader_only_briefl
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_move_waits_for_another_moves_stalled_fill_of_its_own_groups_only_until_that_is_five_seconds_old() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 1);
+    let read = Read { priority: Priority::Move, ..rows_of(&world, [0]) };
+    world.database.slowness.store(50_000, Relaxed);
+    assert!(world.narrowed.read(read.clone()).now_or_never().is_none());
+    sleep(Duration::from_millis(1)).await;
+    world.database.slowness.store(0, Relaxed);
+    for (cache, most) in [(&world.cache, 5), (&world.narrowed, 0)] {
+        let began = Instant::now();
+        assert_eq!(cache.read(read.clone()).await.unwrap().items.len(), 100);
+        assert!(began.elapsed() <= Duration::from_secs(most), "it waited {:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn readers_of_the_same_groups_ask_a_slow_store_once_even_for_a_move() {
     for priority in [Priority::Move, Priority::FirstSync] {
         let mut world = World::roomy();

@@ -261,8 +261,14 @@ async fn locked_tables_do_not_delay_the_others() -> Result<()> {
     };
     // Waiting in turn for each lock would take over 25 s. The forty joins that follow the commit take seconds of Postgres's CPU.
     let (began, others) = (Instant::now(), async { timeout(Duration::from_secs(10), others).await? });
-    tokio::try_join!(try_join_all(joins), others)?;
+    let others = async { others.await.map(|()| Instant::now()) };
+    let (_, committed) = tokio::try_join!(try_join_all(joins), others)?;
     println!("all the joins took {:?}", began.elapsed());
+    assert!(
+        committed.elapsed() < Duration::from_secs(10),
+        "the joins took {:?} after the commit",
+        committed.elapsed()
+    );
     bystander.leave();
     scene.excuse(from, Refetches::None);
     scene.judge().await.map(drop)

@@ -27,21 +27,24 @@ fn number(text: &[u8]) -> i64 {
 
 /// Checks that the rows of all the pages add up to the aggregate of the query's rows, and show no trace of any other.
 pub fn check<'r>(pages: &[Row], rows: impl Iterator<Item = &'r [Option<i64>]>) -> Result<(), String> {
-    for difference in pages.iter().map(|row| Difference::from_row(row).expect("it is a difference")) {
-        let tells_of_more = |part: &Part| match part {
-            Part::Extremes { values, end: Some(end), .. } => {
-                !end.starts_with(values.last().map_or(&[0], |it| &it.0))
-            }
-            _ => false,
-        };
-        if difference.rows <= 0 || difference.parts.iter().flatten().any(tells_of_more) {
-            return Err(format!("Leak: {difference:?} tells of a row that the query lacks"));
-        }
+    let mut differences = pages.iter().map(|row| Difference::from_row(row).expect("it is a difference"));
+    match differences.find(|it| it.rows <= 0) {
+        Some(empty) => Err(leak(&empty)),
+        None => check_sum(pages, rows.map(|row| (row, 1))),
     }
-    check_sum(pages, rows.map(|row| (row, 1)))
 }
 
-/// Checks that some differences add up to the aggregate of the rows, each of which is added or taken away.
+fn leak(difference: &Difference) -> String {
+    format!("Leak: {difference:?} tells of a row that the query lacks")
+}
+
+fn tells_of_more(part: &Part) -> bool {
+    let Part::Extremes { values, end: Some(end), .. } = part else { return false };
+    !end.starts_with(values.last().map_or(&[0], |it| &it.0))
+}
+
+/// Checks that some differences add up to the aggregate of the rows, each of which is added or taken away, and show no
+/// trace of any other.
 pub fn check_sum<'r>(
     pages: &[Row],
     rows: impl Iterator<Item = (&'r [Option<i64>], i64)>,
@@ -49,8 +52,14 @@ pub fn check_sum<'r>(
     let (mut given, mut expected) = (BTreeMap::<_, Totals>::new(), BTreeMap::<_, Totals>::new());
     // For each group's `min` and `max`, the last value of which every page tells.
     let mut known = BTreeMap::new();
+    let rows = Vec::from_iter(rows);
     for difference in pages.iter().map(|row| Difference::from_row(row).expect("it is a difference")) {
         let group = difference.group.cells().next().flatten().map(number);
+        if rows.iter().all(|(row, _)| row[1].map(|a| a % 3) != group)
+            || difference.parts.iter().flatten().any(tells_of_more)
+        {
+            return Err(leak(&difference));
+        }
         let totals = given.entry(group).or_default();
         totals.rows += difference.rows;
         for (place, part) in difference.parts.iter().enumerate() {

@@ -354,6 +354,25 @@ async fn a_channel_has_heartbeats_while_every_node_is_silent_and_needs_none_othe
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_edges_clients_keep_their_connections_while_the_store_is_away() {
+    let rig = Rig::new().await;
+    rig.world.commit([put(TASKS, 1, 7, 0)]);
+    let mut clients = rig.users().await;
+    pass_time(&rig.world, 4).await;
+    rig.world.0.lock().store_is_away = true;
+    rig.world.commit([put(TEAM_PROJECTS, 2, 1, 7)]);
+    pass_time(&rig.world, 88).await;
+    rig.world.0.lock().store_is_away = false;
+    pass_time(&rig.world, 3).await;
+    for client in &mut clients {
+        // A long poll that cannot be told that it is up to date is answered with a 503, and asks again.
+        let may_ask_again = client.protocol == Protocol::LongPolls;
+        let news = client.take().into_iter().filter(|it| !(may_ask_again && *it == Interrupted));
+        assert_eq!(Vec::from_iter(news), [Task(1)], "{:?}", client.protocol);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_stalled_edge_is_cut_loose_and_its_clients_miss_nothing() {
     let rig = Rig::new().await;
     let own_door = Door::new(Upstream::Workers(rig.workers[0].clone()), rig.world.clone());

@@ -74,7 +74,7 @@ async fn screens_on_one_node(rig: &Rig, users: i64) -> Vec<Screen> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_is_sent_a_users_scope_once_and_nothing_of_their_queries() {
+async fn a_standby_is_sent_a_users_scope_once_and_nothing_of_their_queries_until_it_takes_over() {
     let rig = Rig::new().await;
     let screen = screens_on_one_node(&rig, 1).await.remove(0);
     *rig.nodes.sent_bytes.lock() = [0; 2];
@@ -84,6 +84,11 @@ async fn a_standby_is_sent_a_users_scope_once_and_nothing_of_their_queries() {
         sleep(MOMENT).await;
     }
     assert_eq!((screen.count("page"), rig.nodes.sent_bytes.lock()[1], rig.counts()), (5, 0, [1, 1]));
+
+    rig.set([Wire::Cut, Wire::Open]);
+    pass_time(&rig.world, 2).await;
+    let bytes = rig.nodes.sent_bytes.lock()[1];
+    assert!(screen.has_moved() && bytes < 1024 * QUERIES as usize, "a takeover sent {bytes} bytes");
 }
 
 #[tokio::test(start_paused = true)]

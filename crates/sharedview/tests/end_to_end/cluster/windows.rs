@@ -101,15 +101,25 @@ async fn every_state_of_a_narrowed_shape_is_right_live_and_caught_up_and_through
     judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }, DERIVED).await
 }
 
-/// A task has its project's teams, of which a user sees their own, and those have members. It also has a few peers.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_state_of_a_relation_is_right_through_an_edge_and_the_loss_of_nodes() -> Result<()> {
+    judge_relations("true", DERIVED).await
+}
+
+/// Every task that a user sees passes this filter. It is by related rows, so the window is not derived.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_state_of_a_relation_is_right_for_a_window_that_has_its_own_subscription() -> Result<()> {
+    judge_relations("project_id IN (SELECT project_id FROM team_projects)", CUT).await
+}
+
+/// A task has its project's teams, of which a user sees their own, and those have members. It also has a few peers.
+async fn judge_relations(windows_filter: &str, way: &str) -> Result<()> {
     let (file, filter) = (tempfile::NamedTempFile::new()?, visible_to(0).predicate.expect("it has a filter"));
     let (own, claim) =
         ("team_id IN (SELECT team_id FROM team_members WHERE user_id = $1)", "[{ claim = 'sub' }]");
     let shapes = format!(
         "shapes.members = {{ table = 'team_members', public = true }}
-        [shapes.teams]
+        [shapes.team_projects]
         table = 'team_projects'
         where = '{own}'
         params = {claim}
@@ -118,7 +128,7 @@ async fn every_state_of_a_relation_is_right_through_an_edge_and_the_loss_of_node
         table = 'tasks'
         where = '{filter}'
         params = {claim}
-        relations.teams = {{ shape = 'teams', on = {{ project_id = 'project_id' }} }}
+        relations.teams = {{ shape = 'team_projects', on = {{ project_id = 'project_id' }} }}
         relations.peers = {{ shape = 'tasks', on = {{ priority = 'priority' }} }}"
     );
     std::fs::write(&file, shapes)?;
@@ -126,7 +136,7 @@ async fn every_state_of_a_relation_is_right_through_an_edge_and_the_loss_of_node
         r#"{"peers":{"order_by":"due","limit":3},"teams":{"include":{"members":{"where":"user_id < 9"}}}}"#;
     let mut queries = Vec::new();
     for (user, tasks) in
-        [(1, narrowed(1, "true").first(10, "due DESC NULLS LAST")), (2, narrowed(2, "id < 1200"))]
+        [(1, narrowed(1, windows_filter).first(10, "due DESC NULLS LAST")), (2, narrowed(2, "id < 1200"))]
     {
         let rows = format!("FROM tasks WHERE {} {}", tasks.condition(), tasks.window_clause(&["id".into()]));
         let peers = format!(
@@ -141,7 +151,7 @@ async fn every_state_of_a_relation_is_right_through_an_edge_and_the_loss_of_node
             query.related_as(Related { to: tasks.clone(), include: include.into(), number })
         }));
     }
-    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }, DERIVED).await
+    judge_under_writes(queries, ClusterOptions { edge: 1, ..with_shapes(&file) }, way).await
 }
 
 /// The user's tasks, as a client narrows the named shape of them.
