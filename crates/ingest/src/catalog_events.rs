@@ -22,6 +22,7 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
     match catalog_event {
         CatalogEvent::Joined(mut table) if !catalog.tables.contains_key(&table.id) => {
             restart(&mut table, at);
+            table.columns.iter_mut().for_each(Column::rank_afresh);
             put(catalog, table);
         }
         CatalogEvent::Joined(table) => alter(catalog, table, &Rewritten::Columns(Vec::new()), at),

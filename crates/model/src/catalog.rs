@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ranks::Ranks;
 use crate::{
     Collation, Key, KeySpec, Lineage, NameChanges, Policies, Position, Revision, Row, ShapesVersion, Skews,
     Slot, UnknownFields,
@@ -162,6 +163,7 @@ impl Table {
         for column in &mut self.columns {
             let Some(earlier) = earlier.column(column.slot) else {
                 column.schema_version = earlier.schema_version;
+                column.rank_afresh();
                 continue;
             };
             (column.schema_version, column.altered_at) = (earlier.schema_version, earlier.altered_at);
@@ -171,6 +173,7 @@ impl Table {
                 }
                 _ => 0,
             };
+            column.ranks = column.ranks_after(earlier);
             if has_same_key {
                 column.revisions.clone_from(&earlier.revisions);
                 (column.indexed, column.distinct) = (earlier.indexed, earlier.distinct);
@@ -221,6 +224,10 @@ pub struct Column {
     /// Zero is always safe, and is what a leader leaves that does not know of this.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub appended_labels: usize,
+    /// The ranks that aggregates give its enum's labels. Without them, a label's rank is its place in the enum, as it was in
+    /// earlier releases.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ranks: Option<Box<Ranks>>,
     /// The latest changes of the column's [statistics](crate::ColumnStatistics), oldest first.
     #[serde(default)]
     pub revisions: Vec<Revision>,
@@ -240,6 +247,28 @@ pub struct Column {
     pub hints: Hints,
     #[serde(flatten)]
     pub unknown: UnknownFields,
+}
+
+impl Column {
+    /// Call it only where all the column's clients refetch, or it has none.
+    pub fn rank_afresh(&mut self) {
+        self.ranks = self.fresh_ranks();
+    }
+
+    fn fresh_ranks(&self) -> Option<Box<Ranks>> {
+        let TypeKind::Enum(labels) = &self.ty.kind else { return None };
+        Some(Ranks::spaced(labels.len()).into())
+    }
+
+    fn ranks_after(&self, earlier: &Column) -> Option<Box<Ranks>> {
+        match (&self.ty.kind, &earlier.ty.kind, &earlier.ranks) {
+            (TypeKind::Enum(new), TypeKind::Enum(old), None) if new.starts_with(old) => None,
+            (TypeKind::Enum(new), TypeKind::Enum(old), Some(ranks)) => {
+                ranks.extended(old, new).map(Box::new).or_else(|| self.fresh_ranks())
+            }
+            _ => self.fresh_ranks(),
+        }
+    }
 }
 
 fn is_zero(count: &usize) -> bool {

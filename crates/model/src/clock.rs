@@ -49,6 +49,7 @@ impl Clock {
             schema_version: Position::default(),
             altered_at: Position::default(),
             appended_labels: 0,
+            ranks: None,
             revisions: Vec::new(),
             unavailable: None,
             is_omitted: false,

@@ -51,7 +51,11 @@ pub enum SortType {
         order: TextOrder,
         is_padded: bool,
     },
+    /// An enum, with each label's [rank](crate::Ranks). Only aggregates use it.
+    Ranked(Vec<(String, i64)>),
 }
+
+const UNKNOWN_LABEL: EvalError = EvalError("the enum has a label that the plan does not know");
 
 impl SortType {
     /// The order of any text in the column.
@@ -102,8 +106,10 @@ impl SortType {
             SortType::Interval => &Ty::Interval,
             SortType::Enum(labels) => {
                 let rank = labels.iter().position(|label| label == text);
-                let unknown = EvalError("the enum has a label that the plan does not know");
-                return Ok(Value::Int(rank.ok_or(unknown)? as i64));
+                return Ok(Value::Int(rank.ok_or(UNKNOWN_LABEL)? as i64));
+            }
+            SortType::Ranked(ranks) => {
+                return Ok(Value::Int(ranks.iter().find(|it| it.0 == text).ok_or(UNKNOWN_LABEL)?.1));
             }
         };
         Value::read(ty, text)

@@ -66,6 +66,7 @@ fn table(id: u32, name: &str, columns: &[&str]) -> Table {
         schema_version: Position(1),
         altered_at: Position::default(),
         appended_labels: 0,
+        ranks: None,
         hints: Hints {
             operators: vec![">=".into()],
             bounds: Some(["0".into(), "9".into()]),

@@ -39,6 +39,7 @@ pub fn column(slot: Slot) -> Column {
         schema_version: Position(0),
         altered_at: Position::default(),
         appended_labels: 0,
+        ranks: None,
         hints: Default::default(),
         revisions: Vec::new(),
         unavailable: None,

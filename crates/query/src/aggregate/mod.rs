@@ -10,7 +10,7 @@ mod formula;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_expr::Op;
-use sv_model::{EvalError, Key, Order, Row, Slot, SortKey, SortType, Table, TypeKind};
+use sv_model::{EvalError, Key, Order, Ranks, Row, Slot, SortKey, SortType, Table, TypeKind};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
@@ -185,8 +185,29 @@ impl Aggregate {
         (formulas, orders)
     }
 
-    /// The aggregate as it goes into a format. It lacks the labels that were added at the end of an enum, which leave every
-    /// sort key as it was.
+    /// The ranks that the catalog has for an enum which it reads.
+    fn ranks_in<'t>(reads: &[Slot], table: &'t Table, labels: &[String]) -> Option<&'t Ranks> {
+        let mut columns = reads.iter().filter_map(|slot| table.column(*slot));
+        columns.find_map(|it| {
+            it.ranks.as_deref().filter(|_| matches!(&it.ty.kind, TypeKind::Enum(own) if own == labels))
+        })
+    }
+
+    /// Has it send the catalog's ranks of labels, where there are any.
+    fn ranked(mut self, table: &Table) -> Aggregate {
+        let reads = self.reads.clone();
+        for column in self.parts().1.into_iter().flat_map(|order| &mut order.columns) {
+            if let SortType::Enum(labels) = &column.ty
+                && let Some(ranks) = Aggregate::ranks_in(&reads, table, labels)
+            {
+                column.ty = SortType::Ranked(ranks.of(labels));
+            }
+        }
+        self
+    }
+
+    /// The aggregate as it goes into a format, before it has been [ranked](Aggregate::ranked). It lacks the new labels of an enum
+    /// that have left every sort key as it was.
     fn as_in_format(&self, table: &Table) -> Aggregate {
         let columns = || self.reads.iter().filter_map(|slot| table.column(*slot));
         let forget_appended = |labels: &mut Vec<String>| {
@@ -198,8 +219,13 @@ impl Aggregate {
         let (formulas, orders) = aggregate.parts();
         formulas.into_iter().flat_map(Formula::ranked_labels).for_each(forget_appended);
         for column in orders.into_iter().flat_map(|order| &mut order.columns) {
-            if let SortType::Enum(labels) = &mut column.ty {
-                forget_appended(labels);
+            let SortType::Enum(labels) = &mut column.ty else { continue };
+            match Aggregate::ranks_in(&self.reads, table, labels) {
+                Some(ranks) => {
+                    let original = ranks.of(labels).into_iter().filter(|it| ranks.is_original(it.1));
+                    column.ty = SortType::Ranked(original.collect());
+                }
+                None => forget_appended(labels),
             }
         }
         aggregate
@@ -239,6 +265,7 @@ impl Plan {
         }
         self.unlabelled_digest = digest(&(self.unlabelled_digest, &in_handle));
         self.format = digest(&(self.format, aggregate.as_in_format(&self.table), SortKey::VERSION));
+        let aggregate = aggregate.ranked(&self.table);
         self.digest = digest(&(self.digest, &aggregate));
         self.aggregate = Some(Box::new(aggregate));
         self

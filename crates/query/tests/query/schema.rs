@@ -56,6 +56,7 @@ pub fn table(id: u32, name: &str, columns: &[&str]) -> Table {
             schema_version: Position(1),
             altered_at: Position::default(),
             appended_labels: 0,
+            ranks: None,
             hints: Default::default(),
             revisions: Vec::new(),
             unavailable: None,

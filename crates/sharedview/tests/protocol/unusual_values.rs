@@ -101,28 +101,59 @@ async fn an_infinite_interval_is_counted_and_not_added_up() {
 }
 
 #[tokio::test]
-async fn a_new_label_makes_only_the_aggregates_that_send_its_rank_refetch() {
+async fn a_new_label_before_others_makes_an_aggregate_refetch_only_if_it_must_move_their_sort_keys() {
     let sql = "CREATE TYPE severity AS ENUM ('high', 'medium', 'low');
-        CREATE TABLE alerts (id int PRIMARY KEY, severity severity); INSERT INTO alerts VALUES (1, 'medium')";
-    let (world, mut synced) = (World::new(sql, &[]).await, Vec::new());
-    for (parameter, text, status) in [
-        ("select", "min(severity) AS it", 409),
-        ("select", "max(coalesce(severity, 'low')) AS it", 409),
-        ("group_by", "severity", 409),
-        ("select", "count(*) FILTER (WHERE severity < 'low') AS it", 200),
+        CREATE TABLE alerts (id serial PRIMARY KEY, severity severity); INSERT INTO alerts VALUES (0, 'medium')";
+    let (world, mut clients) = (World::new(sql, &[]).await, Vec::new());
+    // The sort key that a response has for a label, as a group or as a value of `min` or `max`.
+    let key_of = |page: &Page, label: &str| {
+        page.messages().iter().find_map(|message| {
+            let of_group = (message["value"]["severity"] == label).then(|| &message["headers"]["sort_key"]);
+            let mut values = message["add"]["it"]["values"].as_array().into_iter().flatten();
+            of_group.or(values.find(|it| it[1] == label).map(|it| &it[0]))?.as_str().map(String::from)
+        })
+    };
+    for (parameter, text, ascends) in [
+        ("select", "min(severity) AS it", Some(true)),
+        ("select", "max(coalesce(severity, 'low')) AS it", Some(false)),
+        ("group_by", "severity", Some(true)),
+        ("select", "count(*) FILTER (WHERE severity < 'low') AS it", None),
     ] {
         let query = format!("table=alerts&{parameter}={}", encoded(text));
-        synced.push((world.shape(&format!("{query}&offset=-1")).await, query, text, status));
+        let page = world.shape(&format!("{query}&offset=-1")).await;
+        clients.push((key_of(&page, "medium"), page, query, ascends));
     }
-    world.sql("ALTER TYPE severity ADD VALUE 'outage' BEFORE 'high'").await;
-    world.sql("INSERT INTO alerts VALUES (2, 'high')").await;
-    for (first, query, text, status) in synced {
-        let answered = async || {
-            let page = world.poll(&query, &first).await;
-            ensure!(page.status != 503, "{page:?}");
-            Ok(page.status)
-        };
-        assert_eq!(eventually("an answer", PATIENCE, answered).await.unwrap(), status, "{text}");
+    // Each label goes just before the last. The first moves all the others' places, and the 33rd finds no room.
+    for number in 0..33 {
+        let (label, last) =
+            (format!("l{number}"), if number == 0 { "medium".into() } else { format!("l{}", number - 1) });
+        world.sql(&format!("ALTER TYPE severity ADD VALUE '{label}' BEFORE '{last}'")).await;
+        world.sql(&format!("INSERT INTO alerts (severity) VALUES ('{label}')")).await;
+        for (last_key, page, query, ascends) in &mut clients {
+            let answered = async || {
+                let next = world.poll(query, page).await;
+                ensure!(
+                    next.status == 409 || next.status == 200 && next.text().contains("\"add\""),
+                    "{next:?}"
+                );
+                Ok(next)
+            };
+            let next = eventually("an answer", PATIENCE, answered).await.unwrap();
+            assert_eq!(
+                next.status,
+                if number == 32 && ascends.is_some() { 409 } else { 200 },
+                "{query}, {label}"
+            );
+            if let Some(ascends) = ascends.filter(|_| next.status == 200) {
+                let (new, old) = (key_of(&next, &label).unwrap(), last_key.take().unwrap());
+                // Our client refetches if the name before the dot of a group's key changes.
+                let is_named_alike =
+                    !query.contains("group_by") || old.split('.').next() == new.split('.').next();
+                assert!(new != old && (new < old) == ascends && is_named_alike, "{query}: {old} and {new}");
+                *last_key = Some(new);
+            }
+            *page = next;
+        }
     }
 }
 
@@ -190,10 +221,8 @@ async fn a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch() {
     let query = format!("table=alerts&group_by=severity&select={select}");
     let sort_key = |page: &Page| page.messages()[0]["headers"]["sort_key"].as_str().unwrap().to_owned();
     let mut page = world.shape(&format!("{query}&offset=-1")).await;
-    // The last label comes after those that the handle has, but moves one that the client has.
-    for (id, label, place, status) in
-        [(2, "low", "", 200), (3, "least", "", 200), (4, "minor", "BEFORE 'least'", 409)]
-    {
+    // The last label comes after those that the handle has, but before one that the client has.
+    for (id, label, place) in [(2, "low", ""), (3, "least", ""), (4, "minor", "BEFORE 'least'")] {
         world.sql(&format!("ALTER TYPE severity ADD VALUE '{label}' {place}")).await;
         world.sql(&format!("INSERT INTO alerts VALUES ({id}, '{label}')")).await;
         let answered = async || {
@@ -202,12 +231,12 @@ async fn a_label_at_the_end_of_an_enum_costs_its_groups_no_refetch() {
             Ok(next)
         };
         let next = eventually("an answer", PATIENCE, answered).await.unwrap();
-        assert_eq!(next.status, status, "{label}");
-        if status == 200 {
-            // Our client refetches if the name before the dot changes.
-            let [old, new] = [&page, &next].map(sort_key);
-            assert!(old < new && old.split('.').next() == new.split('.').next(), "{old} and {new}");
-        }
+        assert_eq!(next.status, 200, "{label}");
+        // Our client refetches if the name before the dot changes.
+        let [old, new] = [&page, &next].map(sort_key);
+        let is_named_alike = old.split('.').next() == new.split('.').next();
+        let [old, new] = [old, new].map(|key| key.split_once('.').unwrap().1.to_owned());
+        assert!(if place.is_empty() { old < new && is_named_alike } else { new < old }, "{old} and {new}");
         page = next;
     }
 }

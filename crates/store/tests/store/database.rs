@@ -80,6 +80,7 @@ fn table(id: TableId) -> Arc<Table> {
         schema_version: START,
         altered_at: Position::default(),
         appended_labels: 0,
+        ranks: None,
         hints: Default::default(),
         revisions: Vec::new(),
         unavailable: None,

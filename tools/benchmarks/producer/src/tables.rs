@@ -129,6 +129,7 @@ pub fn describe(load @ Load { world, .. }: &Load, name: &TableName) -> Option<Ta
             schema_version: Position(0),
             altered_at: Position::default(),
             appended_labels: 0,
+            ranks: None,
             revisions: Vec::new(),
             unavailable: None,
             is_omitted: false,

@@ -406,6 +406,7 @@ pub fn describe(table: usize, state: &State) -> Table {
         schema_version,
         altered_at: schema_version,
         appended_labels: 0,
+        ranks: None,
         is_omitted: false,
         hints: Hints {
             operators: vec![">=".into()],
