@@ -148,7 +148,8 @@ impl MovedRows {
         for change in changes.iter().filter(|change| first_move.is_some_and(|first| first < change.position))
         {
             let Some(old) = &change.before else { continue };
-            for group in router.plan.movable_groups(old) {
+            let is_needed = |group: &Group| !Self::needs_of(&moved.needs, group).is_empty();
+            for group in router.plan.movable_groups(old, is_needed) {
                 moved.consider(router, &group, old, Some(change.position));
             }
         }
@@ -404,11 +405,11 @@ impl MovedRows {
         let row = page.items.last().and_then(|item| item.new.as_ref()).expect("the page ends with a row");
         let copies = page.items.iter().rev().take_while(|item| item.new.as_ref() == Some(row));
         let sent = BTreeSet::from_iter(copies.map(|item| &asked[item.group as usize]));
-        for group in router.plan.movable_groups(row) {
-            if !sent.contains(&group) && asked.binary_search(&group).is_ok() {
-                budget.charge(4);
-                self.consider(router, &group, row, None);
-            }
+        for group in
+            router.plan.movable_groups(row, |it| !sent.contains(it) && asked.binary_search(it).is_ok())
+        {
+            budget.charge(4);
+            self.consider(router, &group, row, None);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use smallvec::SmallVec;
-use sv_model::{Group, Order, Row, Slot};
+use sv_model::{Group, Key, Order, Row, Slot};
 use sv_query::{AccessPath, Index, Keys, Plan, Select, SelectId, Term};
 
 use crate::ids::{FamilyId, PathId};
@@ -229,11 +229,19 @@ impl SharedPlan {
         self.routes[0].iter().any(|path| matches!(self.path(*path).keys, Keys::Values(_)))
     }
 
-    /// The row's groups in every arrangement that a move may read.
-    pub fn movable_groups(&self, row: &Row) -> SmallVec<[Group; 2]> {
+    /// The row's wanted groups in every arrangement that a move may read.
+    pub fn movable_groups(&self, row: &Row, is_wanted: impl Fn(&Group) -> bool) -> SmallVec<[Group; 2]> {
         let indexes = self.outer().paths.iter().map(|path| &path.index).chain(self.term_indexes());
         let indexes = indexes.chain(self.outer().time_columns().map(|column| &column.index));
-        let mut groups: SmallVec<[Group; 2]> = indexes.flat_map(|index| groups_in(index, row)).collect();
+        let mut groups = SmallVec::<[Group; 2]>::new();
+        for Index { arrangement, by, .. } in indexes {
+            by.each_key(row, |key| {
+                let group = Group { arrangement: *arrangement, key: Key::from_encoded(key) };
+                if is_wanted(&group) {
+                    groups.push(group);
+                }
+            });
+        }
         groups.sort_unstable();
         groups.dedup();
         groups

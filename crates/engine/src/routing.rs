@@ -172,6 +172,19 @@ impl<'a> Router<'a> {
         self.plan.routes()[0].iter().any(concerns)
     }
 
+    /// Whether any route or access path leads from the row to one of the views.
+    pub fn leads_to_a_view(self, row: &Row) -> bool {
+        let mut leads = false;
+        for path in self.plan.all_paths().filter(|path| self.plan.select_of(*path) == Plan::OUTER) {
+            let Keys::Values(child) = self.plan.path(path).keys else { continue };
+            self.plan.path(path).index.by.each_key(row, |key| {
+                let key = Key::from_encoded(key);
+                leads = leads || self.plan.paths_of(child).any(|it| self.holders(it, &key).next().is_some());
+            });
+        }
+        leads
+    }
+
     /// Whether any of the subscriptions may be sent a row under a group of the access paths. It says no only for a
     /// cohort, whose members are fixed, and only if their constants are known not to name the group.
     pub fn may_reach(self, group: &Group) -> bool {

@@ -108,15 +108,10 @@ impl Deliveries {
     /// of work, so it does not search a storm.
     pub fn held_back(&self) -> Option<Position> {
         const MOST_SEARCHED: usize = 512;
-        let (mut budget, mut oldest) = (Budget::new(MOST_SEARCHED), None);
-        for pending in self.pending.values() {
-            if budget.spend(pending.routed.len().max(1)).is_none() {
-                return Some(Position::default());
-            } else if !pending.is_opening() {
-                oldest = pending.decided().into_iter().chain(oldest).min();
-            }
+        if self.pending.len().max(self.routed) > MOST_SEARCHED {
+            return Some(Position::default());
         }
-        oldest
+        self.pending.values().filter(|it| !it.is_opening()).filter_map(Pending::decided).min()
     }
 
     /// Wakes those who wait at a position, where barriers have been lifted.
@@ -176,6 +171,10 @@ impl Deliveries {
     }
 
     pub fn tick(&mut self, shared: &Shared, worker: &mut Worker, barriers: &Barriers) {
+        // A search of the table takes as long as the last storm has made it.
+        if self.pending.capacity() > 16 * (self.pending.len() + 16) {
+            self.pending.shrink_to(2 * self.pending.len());
+        }
         self.twins.tick(shared, worker);
         self.forget_skipped_if_current(barriers);
         let old = self.fences.tick(shared);

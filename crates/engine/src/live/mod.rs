@@ -25,7 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use slotmap::SlotMap;
-use sv_model::{KeyedBatch, Position, Priority, planted};
+use sv_model::{KeyedBatch, Position, Priority, Row, planted};
 
 use self::deliveries::Deliveries;
 pub use self::joining::Live;
@@ -41,7 +41,7 @@ use crate::operator::Operator;
 use crate::progress::{Progress, Span};
 use crate::reach::{Reach, ViewKey};
 use crate::reads::Answer;
-use crate::routing::{Made, Routed};
+use crate::routing::{Made, Routed, Router};
 use crate::scheduler::{Job, Task};
 use crate::shared::Shared;
 use crate::summarised_span::route_joins;
@@ -59,14 +59,24 @@ struct Unlocated {
     to_hydrate: Vec<ViewKey>,
     /// Whether any time has passed since it arrived. Views may then have been loaded that it did not see.
     has_waited: bool,
+    /// The views that the span before it was waiting for, and those behind them.
+    earlier_reach: Option<Reach>,
     /// The tick at which it first asked for views to be loaded.
     loading_since: Option<u64>,
 }
 
 impl Unlocated {
     fn new(span: Span, has_waited: bool, meter: &Meter) -> Unlocated {
-        let (views, to_hydrate, loading_since) = Default::default();
-        Unlocated { span, changes: meter.hold([]), views, to_hydrate, has_waited, loading_since }
+        let (views, to_hydrate, earlier_reach, loading_since) = Default::default();
+        Unlocated {
+            span,
+            changes: meter.hold([]),
+            views,
+            to_hydrate,
+            has_waited,
+            earlier_reach,
+            loading_since,
+        }
     }
 
     fn hold_back(&mut self, (live, plan): (&mut Live, PlanId), views: impl IntoIterator<Item = ViewKey>) {
@@ -257,6 +267,7 @@ impl Pipeline {
             let mut first = self.unlocated.pop_front().expect("it was just hydrated");
             if first.has_waited {
                 self.look_again(shared, worker, live, &mut first, &reach);
+                self.unlocated.iter_mut().zip([reach]).for_each(|(next, it)| next.earlier_reach = Some(it));
             }
             self.start_moves(shared, worker, live, &first, budget);
             live.lift(worker, self.plan, &first.views, first.span.after);
@@ -320,7 +331,7 @@ impl Pipeline {
     }
 
     /// Accounts for views that were not hydrated when the span arrived: their own changes have no barriers yet, and
-    /// rows that are routed through them were sifted out.
+    /// rows that are routed through them were sifted out, or missed some subscriptions. No other row is routed again.
     fn look_again(
         &mut self,
         shared: &Shared,
@@ -344,11 +355,18 @@ impl Pipeline {
             next.hold_back((live, self.plan), reach.changed_in(&shared.views, next.span));
         }
         first.hold_back((live, self.plan), reach.changed_in(&shared.views, first.span));
+        let (router, earlier) = (shared.router(self.plan), first.earlier_reach.take());
+        let reaches = Vec::from_iter(earlier.iter().chain([reach]).filter(|it| it.views().next().is_some()));
+        if reaches.is_empty() {
+            return;
+        }
+        let is_affected =
+            |row: &Row| reaches.iter().any(|it| Router { within: Some(it), ..router }.leads_to_a_view(row));
         let sifted = self.batches.iter().flat_map(|batch| {
             shared.plans.sift_for(&shared.views, self.plan, batch).into_iter().map(|it| batch.change(it))
         });
-        let router = shared.router(self.plan);
-        let sifted = (sifted.filter(|(of, _)| first.span.contains(of.position)))
+        let sifted = sifted
+            .filter(|(of, change)| first.span.contains(of.position) && change.rows().any(is_affected))
             .flat_map(|(of, change)| router.candidates(of, change, &mut Made::default()));
         // A spread may have more groups now.
         let known =
@@ -357,7 +375,8 @@ impl Pipeline {
         if !planted!("new-view-not-sifted-again") {
             first.changes.extend(sifted);
         }
-        let routed = self.route_changed(shared, &first.changes);
+        let affected = Vec::from_iter(first.changes.iter().filter(|it| it.rows().any(is_affected)).cloned());
+        let routed = self.route_changed(shared, &affected);
         live.post_changed(shared, worker, (self.plan, first.span), routed);
     }
 
