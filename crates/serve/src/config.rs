@@ -56,8 +56,8 @@ pub struct Config {
     pub tuning: Tuning,
     /// The most workers that the node may have.
     pub workers: usize,
-    /// Another worker is started once each of `n` has `n`² times this many queries, with those that it stands by for, or has long
-    /// been busy for half of its time.
+    /// Another worker is started once each of `n` has `n` times this many subscriptions, or has long been busy for half of its
+    /// time. Narrowed queries count for a tenth each, with those that it stands by for.
     pub worker_queries: usize,
     /// Whether each worker has a thread. By default all are tasks of the caller's runtime, which a test with a paused clock
     /// needs. A real node has [`Config::with_workers`].
@@ -90,7 +90,7 @@ impl Default for Config {
             silence: Duration::from_secs(6),
             tuning,
             workers: 1,
-            worker_queries: 3000,
+            worker_queries: 4000,
             has_threads: false,
         }
     }

@@ -36,6 +36,8 @@ use crate::source_snapshots::SourceSnapshots;
 
 /// A worker's share of busy time is an average over about this many ticks.
 const TICKS_AVERAGED: f64 = 10.0;
+/// So many narrowed queries are about as much work as one subscription.
+const NARROWED_PER_SUBSCRIPTION: usize = 10;
 /// Idle subscriptions are found within about this long after they have lingered.
 const SWEEP: Duration = Duration::from_secs(20);
 /// After so long, a worker that had no room for a view may try again.
@@ -163,10 +165,10 @@ impl Workers {
             busy.resize(this.iter().count(), [Share::default(); 2]);
             for (worker, [busy, running]) in this.iter().zip(&mut busy) {
                 let (node, usage) = (&worker.host.node, worker.host.node.usage());
+                // Each narrowed query refers to the host.
+                let narrowed = Arc::strong_count(&worker.host) - 1 + node.arrivals.expected();
                 let load = Load {
-                    // Each narrowed query refers to the host.
-                    queries: usage[Part::Subscriptions] + Arc::strong_count(&worker.host) - 1
-                        + node.arrivals.expected(),
+                    queries: usage[Part::Subscriptions] + narrowed / NARROWED_PER_SUBSCRIPTION,
                     busy: busy.update(worker.busy_time(), elapsed),
                     running: running.update(*node.cpu_time.lock(), elapsed),
                     view_bytes: usage[Part::Views],

@@ -22,7 +22,7 @@ const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(60)
 /// How much a worker has to do.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Load {
-    /// Its subscriptions, the narrowed queries that it derives from them, and those that it may have to take over.
+    /// Its subscriptions, and what its narrowed queries and those that it may have to take over are worth in subscriptions.
     pub queries: usize,
     /// The share of its recent time for which its thread was at work.
     pub busy: f64,
@@ -76,9 +76,9 @@ impl Placement {
     }
 
     /// Each worker follows the log and keeps the large views, while a storm or a takeover lasts as long as one worker's share
-    /// of it. So their number grows with the cube root of the queries: to 4 at 100,000, and to 9 at two million.
+    /// of it. So their number grows with the square root of the queries.
     fn most_queries(&self) -> usize {
-        (self.step * self.loads.len().pow(2)).max(1)
+        (self.step * self.loads.len()).max(1)
     }
 
     fn patience(&self) -> Duration {
@@ -147,8 +147,8 @@ mod tests {
     #[test]
     fn another_worker_is_started_only_when_all_are_full_of_queries_or_have_long_been_full_of_work() {
         for (queries, [busy, running], seconds, expected) in [
-            (399, [0.4; 2], 99, 1),
-            (400, [0.0; 2], 0, 2),
+            (199, [0.4; 2], 99, 1),
+            (200, [0.0; 2], 0, 2),
             (1, [0.5; 2], 5, 1),
             (1, [0.5; 2], 6, 2),
             (1, [1.0, 0.6], 99, 1),

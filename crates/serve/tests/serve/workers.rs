@@ -119,7 +119,7 @@ async fn a_worker_starts_afresh_if_what_it_missed_is_gone_or_may_be_of_another_h
 #[tokio::test(start_paused = true)]
 async fn workers_are_started_as_the_node_fills_and_nobody_is_moved() {
     let world = kestrel();
-    let node = world.serve(Config { workers: 3, worker_queries: 1, ..Config::default() }).await;
+    let node = world.serve(Config { workers: 3, worker_queries: 2, ..Config::default() }).await;
     let mut clients = Vec::new();
     for user in 0..15 {
         let worker = node.place(user);
@@ -128,7 +128,7 @@ async fn workers_are_started_as_the_node_fills_and_nobody_is_moved() {
     }
     pass_time(&world, 600).await;
     let placed = Vec::from_iter((0..15).map(|user| node.place(user).worker()));
-    assert_eq!(placed, [0, 1, 0, 1, 0, 1, 0, 1, 2, 2, 2, 2, 0, 1, 2]);
+    assert_eq!(placed, [0, 0, 1, 1, 0, 1, 0, 1, 2, 2, 2, 2, 0, 1, 2]);
     assert_eq!(node.status().subscriptions, 15);
 
     let position = world.commit((0..15).map(|user| put(TASKS, user, 0, user)));

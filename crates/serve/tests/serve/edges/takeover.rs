@@ -220,7 +220,7 @@ async fn a_channel_that_waits_to_be_taken_over_is_not_silent_for_longer_than_pro
 
 #[tokio::test(start_paused = true)]
 async fn a_node_starts_workers_for_the_narrowed_queries_that_it_has_or_stands_by_for() {
-    let rig = Rig::with(true, || Config { workers: 2, worker_queries: 100, ..Config::default() }).await;
+    let rig = Rig::with(true, || Config { workers: 2, worker_queries: 20, ..Config::default() }).await;
     let _screens = screens_on_one_node(&rig, 10).await;
     assert_eq!(rig.serves.each_ref().map(|serve| serve.place(1234).worker()), [1, 1]);
 }
