@@ -11,6 +11,11 @@ use sv_rows::RowCache;
 use crate::collations::TextOrderPolicy;
 use crate::scans::ScanPolicy;
 
+/// A node that is late can deliver a whole buffer before its clients have read the last, so its tails hold this many.
+pub(crate) const TAILS_WHILE_LATE: usize = 3;
+/// Long tails take at most one part in this many of the account.
+const TAILS_SHARE: usize = 16;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The process's memory. The parts that have bounds of their own below are recorded in it, so caches make way for them.
@@ -23,6 +28,8 @@ pub struct Config {
     /// Recent events, and as much again for the rows that live delivery has in hand. Past either bound clients
     /// catch up from the store instead. A large transaction raises both for some seconds, to eight times as much at most.
     pub buffer_bytes: usize,
+    /// Recent events may take this much, if it is more than `buffer_bytes`.
+    pub tail_bytes: usize,
     /// The rows that windows cache near their fences. With less, they read the store more often.
     pub window_bytes: usize,
     /// The row cache, which by default takes whatever the account leaves. Tests lower it, to have the store read.
@@ -74,6 +81,7 @@ impl Default for Config {
             page_bytes,
             view_bytes,
             buffer_bytes,
+            tail_bytes: 0,
             window_bytes,
             cached_row_bytes: usize::MAX,
             derives_narrowed_queries: true,
@@ -100,6 +108,13 @@ impl Config {
     /// Up to so many workers, each on a thread of its own.
     pub fn with_workers(self, workers: usize) -> Config {
         Config { workers, has_threads: true, ..self }
+    }
+
+    /// Lets recent events take as much at all times as they may while the node is late, if the account is large. A busy node
+    /// fills one buffer in a few seconds, which is less than the clients of a lost node have missed.
+    pub fn with_long_tails(self) -> Config {
+        let most = self.buffer_bytes.saturating_mul(TAILS_WHILE_LATE);
+        Config { tail_bytes: most.min(self.account.limit() / TAILS_SHARE), ..self }
     }
 
     pub(crate) fn row_cache(&self, store: Arc<dyn Store>) -> RowCache {

@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use self::answers::{Asker, Awaits};
 use self::frontiers::Frontiers;
 use crate::capacity::{Capacity, OVER_CAPACITY};
+use crate::config::TAILS_WHILE_LATE;
 use crate::delays::Delays;
 use crate::front::Front;
 use crate::intake::Backlog;
@@ -43,8 +44,6 @@ use crate::witnesses::KnownCommits;
 
 /// A write to a socket costs about as much as encoding this many rows.
 const WRITE_COST: usize = 16;
-/// A node that is late can deliver a whole buffer before its clients have read the last, so its tails hold this many.
-const TAILS_WHILE_LATE: usize = 3;
 
 struct Entry {
     /// Whether live delivery has given up on it, and it has not caught up since.
@@ -167,9 +166,13 @@ impl State {
     /// Shows clients how far the engine has come, and wakes those that have news. It must follow any run of steps.
     pub fn publish(&mut self) {
         self.frontiers.publish(&self.engine, &mut self.tails);
-        let while_late =
-            self.front.config.buffer_bytes.saturating_mul(if self.is_late { TAILS_WHILE_LATE } else { 0 });
-        self.tails.trim(self.others.leaves(Part::Tails, self.engine.buffer_limit().max(while_late)));
+        let config = &self.front.config;
+        let least = if self.is_late {
+            config.buffer_bytes.saturating_mul(TAILS_WHILE_LATE)
+        } else {
+            config.tail_bytes
+        };
+        self.tails.trim(self.others.leaves(Part::Tails, self.engine.buffer_limit().max(least)));
         self.tails.wake_clients();
     }
 

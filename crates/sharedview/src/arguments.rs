@@ -319,9 +319,10 @@ pub struct LimitArguments {
     /// Memory for the results of subqueries. When it is full, new subscriptions get a 503.
     #[arg(long, env = "SHAREDVIEW_VIEW_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub view_bytes: usize,
-    /// Memory for recent changes. Beyond it, clients that are behind read them from the store.
-    #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", default_value = "128MiB", value_parser = size)]
-    pub buffer_bytes: usize,
+    /// Memory for recent changes. Beyond it, clients that are behind read them from the store [default: 128MiB, and
+    /// for changes that have been delivered a sixteenth of --memory, up to 384MiB].
+    #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", value_parser = size)]
+    pub buffer_bytes: Option<usize>,
     /// Memory for the rows that windows cache. With less, they read the store more often.
     #[arg(long, env = "SHAREDVIEW_WINDOW_BYTES", value_name = "SIZE", default_value = "512MiB", value_parser = size)]
     pub window_bytes: usize,

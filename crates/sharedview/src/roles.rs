@@ -137,7 +137,7 @@ pub fn serve_config(
         account: crate::memory::account(limits.memory.map_or_else(crate::process::room_for_serving, Ok)?),
         page_bytes: limits.page_bytes,
         view_bytes: limits.view_bytes,
-        buffer_bytes: limits.buffer_bytes,
+        buffer_bytes: limits.buffer_bytes.unwrap_or(sv_serve::Config::default().buffer_bytes),
         window_bytes: limits.window_bytes,
         max_window_rows: limits.max_window_rows,
         max_subscriptions: limits.max_subscriptions,
@@ -153,6 +153,7 @@ pub fn serve_config(
         ..sv_serve::Config::default()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let config = if limits.buffer_bytes.is_none() { config.with_long_tails() } else { config };
     Ok(config.with_workers(workers.map_or(cores, usize::from)))
 }
 

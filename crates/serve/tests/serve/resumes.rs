@@ -261,3 +261,23 @@ async fn a_resume_does_not_wait_behind_the_reads_of_a_thousand_windows() {
     let mut plain = serve.subscribe(&shape("tasks", "project = 7")).await.unwrap().follow(left_at);
     assert_eq!(timeout(SECOND / 5, events_until_current(&mut plain)).await, Ok(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_memory_to_spare_resumes_a_client_from_more_than_one_buffer_of_events() {
+    const ROWS: i64 = 3000;
+    for (memory_bytes, reads_store) in [(1 << 30, false), (16 << 20, true)] {
+        let (world, account) = (kestrel(), sv_limits::Account::new(memory_bytes));
+        let config = Config { account, buffer_bytes: 1 << 20, cached_row_bytes: 0, ..Config::default() };
+        let serve = world.serve(config.with_long_tails()).await;
+        let _stayed = live(&serve, HOT).await;
+        let left_at = world.commit([]);
+        for id in 0..ROWS {
+            world.commit([put(TASKS, id, 0, 1)]);
+            sleep(Duration::from_millis(1)).await;
+        }
+        let reads = world.0.lock().reads;
+        let mut feed = serve.subscribe(&shape("tasks", HOT)).await.unwrap().follow(left_at);
+        assert_eq!(events_until_current(&mut feed).await, ROWS as usize);
+        assert_eq!(world.0.lock().reads > reads, reads_store);
+    }
+}
