@@ -209,8 +209,9 @@ impl Worker {
 
 fn start_thread(number: usize) -> (Handle, Option<oneshot::Sender<Infallible>>) {
     // By default a task that another thread wakes, as the log does the driver, would wait for thirty of this one's.
-    let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build();
-    let runtime = runtime.expect("the process can open a few more files");
+    let runtime = Builder::new_current_thread().global_queue_interval(2).enable_time().build();
+    // A worker opens no socket. With a driver for them, each of its yields would be a system call.
+    let runtime = runtime.expect("it needs no file");
     let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
     let thread = std::thread::Builder::new().name(format!("worker-{number}"));
     thread.spawn(move || runtime.block_on(ended).ok()).expect("the process can start a few more threads");
