@@ -480,3 +480,18 @@ fn a_locked_table_of_related_rows_holds_up_only_the_lists_that_include_it() {
     }
     assert_eq!(lists.map(|id| events_of(node, id)), [0, 2]);
 }
+
+#[test]
+fn rows_that_came_while_a_view_was_loading_are_decided_again_only_if_they_are_its_own() {
+    const TASKS: i64 = 500;
+    let (mut node, users) = users(2);
+    commit(&mut node, [row(2, 10, [UNREAD, 0])]);
+    commit(&mut node, (0..TASKS).map(|task| row(0, 10_000 + task, [1, 1])));
+    node.work_until_idle();
+    commit(&mut node, [row(0, 20_000, [UNREAD, 0])]);
+    assert_eq!([0, 1].map(|user| events_of(&node, users[user])), [0, TASKS as usize]);
+    let before = node.engine.work_done();
+    node.settle();
+    assert_eq!([0, 1].map(|user| events_of(&node, users[user])), [2, TASKS as usize]);
+    assert!(node.engine.work_done() - before < TASKS as u64 / 2, "{}", node.engine.work_done() - before);
+}
