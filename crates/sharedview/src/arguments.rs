@@ -74,8 +74,8 @@ pub struct ServeArguments {
     #[arg(long, env = "SHAREDVIEW_THREADS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=4096))]
     pub threads: Option<u16>,
-    /// The most workers that a serve node divides its users among. Each has a thread, and is started only when the others
-    /// are full [default: the cores].
+    /// How many workers a serve node divides its users among. Each has a thread, and follows the whole log [default:
+    /// as many as its queries need, up to the cores].
     #[arg(long, env = "SHAREDVIEW_WORKERS", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=64))]
     pub workers: Option<u8>,

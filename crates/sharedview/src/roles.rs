@@ -154,7 +154,10 @@ pub fn serve_config(
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let config = if limits.buffer_bytes.is_none() { config.with_long_tails() } else { config };
-    Ok(config.with_workers(workers.map_or(cores, usize::from)))
+    Ok(match workers {
+        Some(count) => sv_serve::Config { worker_queries: 0, ..config }.with_workers((*count).into()),
+        None => config.with_workers(cores),
+    })
 }
 
 pub fn http_config(
