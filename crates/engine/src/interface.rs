@@ -86,7 +86,8 @@ pub enum Input {
     Late(bool),
     /// What the node's other engines now take of its limits.
     Others(Box<Usage>),
-    /// The subscription's next first syncs count towards this user's share of the engine. Zero is nobody in particular.
+    /// The subscription's next first syncs, and its views, count towards this user's share of the engine.
+    /// Zero is nobody in particular.
     ForUser(SubscriptionId, u32),
 }
 
@@ -203,6 +204,8 @@ pub enum Reason {
     /// The store no longer has the history at this node's frontier, which is no fault of the client's offset.
     StoreIsAhead,
     NoRoomForViews,
+    /// The user's other filters by related rows have taken their share of the room for views.
+    UserHasTooManyViews,
     /// The subqueries have changed so much since the client's offset that starting afresh is cheaper.
     TooFarBehind,
     /// The store took longer than a lease, several times over.

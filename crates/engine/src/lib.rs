@@ -99,6 +99,7 @@ mod tournament;
 mod trail;
 mod tuning;
 mod usage;
+mod view_quota;
 mod views;
 mod window;
 mod worker;

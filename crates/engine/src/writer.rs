@@ -315,9 +315,13 @@ impl Writer {
     /// Takes in a load's page, and asks for the next. After an error the caller must [fail](Writer::fail_load) the load.
     pub fn run_load(&mut self, worker: &mut Worker, task: Task, budget: &mut Budget) -> Result<(), Reason> {
         let Job::Load(id) = task.job else { panic!("it is not the task of a load") };
-        let Shared { loads, views, oversized, tuning, .. } = &mut self.shared;
-        let Some(load) = loads.get_mut(id) else { return Ok(()) };
+        let Some(asker) = self.shared.loads.get(id).map(|load| load.asker) else { return Ok(()) };
         let answer = worker.reads.take(task).expect("a load is woken by its page");
+        if crate::view_quota::is_exceeded(&self.shared, &worker.subscriptions, asker) {
+            return Err(Reason::UserHasTooManyViews);
+        }
+        let Shared { loads, views, oversized, tuning, .. } = &mut self.shared;
+        let load = loads.get_mut(id).expect("it was just found");
         budget.charge(4 * answer.page.items.len());
         let outcome = load.take_page(views, answer, tuning);
         if let Err(Reason::RelatedRowsTooLarge) = outcome {

@@ -12,7 +12,7 @@ use sv_model::{Row, Slot, Table, TableName, planted};
 
 use crate::parse::{self, Node};
 use crate::value::Allowance;
-use crate::{EvalError, Joined, Joins, Params, Query, QueryError, Select, Shape, Subqueries};
+use crate::{EvalError, Joined, Joins, Params, Plan, Query, QueryError, Select, Shape, Subqueries};
 
 /// Any user can have many such filters, so each gets far less than a shape's own: this many operators and operands, and
 /// for each row about a millisecond, with more steps for each byte that it reads.
@@ -105,6 +105,13 @@ pub(crate) fn among(conjuncts: &[Expr]) -> Option<&Expr> {
 fn is_simple(Expr { op, arguments, .. }: &Expr) -> bool {
     matches!(op, Op::Compare(..) | Op::Member(..) | Op::IsNull)
         && arguments.iter().all(|it| matches!(it.op, Op::Column { .. } | Op::Constant(..) | Op::Literal(..)))
+}
+
+impl Plan {
+    /// Whether a client's filter has a subquery, and so decides what some views keep.
+    pub fn has_clients_subquery(&self) -> bool {
+        self.selects[Plan::OUTER + 1..].iter().any(|it| among(conjuncts(&it.varying)).is_some())
+    }
 }
 
 impl Select {

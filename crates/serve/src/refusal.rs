@@ -83,6 +83,9 @@ impl From<Reason> for Refusal {
             Reason::ReadFailed => Refusal::Unavailable("the store is unavailable"),
             Reason::StoreIsAhead => Refusal::Unavailable("the store has moved past this node"),
             Reason::NoRoomForViews => Refusal::Unavailable("this node has no room for the subquery's values"),
+            Reason::UserHasTooManyViews => {
+                Refusal::Unavailable("this user's filters by related rows take too much memory: close some")
+            }
             Reason::TooSlow => Refusal::Unavailable("the store is too slow"),
             Reason::TooManyRequests => Refusal::Unavailable("too many clients are catching up"),
             Reason::Ended => Refusal::Unavailable("the subscription has ended"),

@@ -37,6 +37,8 @@ pub(crate) enum Request {
     },
     /// The subscription may be further than its lane. This asks for its own position, and for a wake when that advances.
     Await(Position),
+    /// This user answers for the memory of the subscription's views.
+    ForUser(u32),
     /// The subscription has a new payer for its ticks.
     NewPayer,
 }

@@ -72,6 +72,7 @@ impl State {
         let (frontier, mut is_allowed) = (self.engine.mark().frontier(), shared.is_open());
         let (asker, tab, input) = match up {
             Request::Await(wanted) => return self.awaits.push(subscription, wanted),
+            Request::ForUser(user) => return self.step(Input::ForUser(subscription, user)),
             Request::NewPayer => return self.note_payer(&shared),
             Request::FirstSync(wanted, reply) => {
                 let PageWanted { tab, user, at, after } = *wanted;

@@ -238,3 +238,41 @@ async fn random_filters_give_postgress_answers_while_rows_move() {
         world.sql(&Vec::from_iter((0..3).map(|_| random_write(&mut rng))).join(";")).await;
     }
 }
+
+#[tokio::test]
+async fn one_users_filters_leave_room_for_the_views_of_others() {
+    let tables = "CREATE TABLE issues (id int PRIMARY KEY, org int); CREATE INDEX ON issues (org);
+        CREATE TABLE notes (id int PRIMARY KEY, org int, issue int, body text, a int, b int, c int, d int, e int, f int);
+        CREATE INDEX ON notes (org); INSERT INTO issues SELECT n, 1 + n % 2 FROM generate_series(1, 50) n;
+        INSERT INTO notes SELECT n, 1 + n % 2, n % 50, repeat(md5(n::text), 32), 0, 0, 0, 0, 0, 0 FROM generate_series(1, 4000) n;
+        ANALYZE";
+    let shapes = r#"
+        [shapes.tickets]
+        table = "issues"
+        where = "org = $1"
+        params = [{ claim = "sub" }]
+        relations.notes = { shape = "notes", on = { id = "issue" } }
+        [shapes.notes]
+        table = "notes"
+        where = "org = $1"
+        params = [{ claim = "sub" }]"#;
+    let world = world_with(shapes, tables, &["--jwt-secret", KEY, "--view-bytes", "64MiB"]).await.0;
+    let (me, other) = (user(&world, json!({})), user(&world, json!({ "sub": "2" })));
+    // Each choice of columns has a view of 2.5 MB.
+    let filter = |choice: u32, body: &str| {
+        let tested = "abcdef".chars().zip(0..).filter(|(_, place)| choice >> place & 1 == 1);
+        let tests = String::from_iter(tested.map(|(column, _)| format!(" AND {column} >= 0")));
+        format!("id IN (SELECT issue FROM notes WHERE body <> '{body}'{tests})")
+    };
+    let mut refusals = Vec::new();
+    for choice in 0..40 {
+        let page = get(&me, &filter(choice, "x"), "offset=-1").await;
+        refusals.extend((page.status != 200).then(|| (choice, page.text().to_owned())));
+    }
+    assert!(
+        refusals[0].0 >= 3 && refusals.iter().all(|(_, text)| text.contains("this user's")),
+        "{refusals:?}"
+    );
+    assert_eq!(get(&me, &filter(0, "y"), "offset=-1").await.status, 200, "it needs no other view");
+    assert_eq!(get(&other, &filter(0, "x"), "offset=-1").await.status, 200);
+}
