@@ -65,7 +65,7 @@ fn merge_now(read: &Read, parts: Vec<PartialPage>) -> Result<Page, StoreError> {
         }
     }
     items.sort_by_key(|item| (item.position, item.group));
-    Ok(Page { items, more, filled_bytes, filtered_out, last_seen: None })
+    Ok(Page { items, more, filled_bytes, filtered_out, ..Page::default() })
 }
 
 /// The same for pages that are in the order of their rows' keys. Every part was asked for all the rows, since any one

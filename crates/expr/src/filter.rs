@@ -3,20 +3,23 @@
 use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
-use sv_model::{Key, KeyForm, Row, Slot};
+use sv_model::value::Evaluated;
+use sv_model::{Cells, Key, KeyForm, Row, Slot};
 
+use crate::prepared::Prepared;
 use crate::{Expr, Function, NoSubqueries, Op, Params, passes};
 
 /// A deeper expression would exceed the nesting that a message may have.
 const MAX_DEPTH: usize = 8;
 
 /// It is a permission to leave rows out. Whoever asks must still test the rows that come.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Unchecked", into = "Unchecked")]
 pub struct Filter {
     conjunction: Expr,
     reads: Vec<Slot>,
     params: Params,
+    prepared: Prepared,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,13 +34,34 @@ impl Filter {
     /// whole condition reads.
     pub fn of(conjuncts: impl IntoIterator<Item = Expr>, reads: &[Slot], params: &Params) -> Option<Filter> {
         let conjuncts = conjuncts.into_iter().flat_map(|it| it.split(&Op::And));
-        let conjunction = Expr::all(conjuncts.filter(|it| is_portable(it, params, MAX_DEPTH - 1)));
+        let conjunction = Expr::all(conjuncts.filter(|it| Filter::can_have(it, params)));
         // Without the other constants, the filters of users who ask for the same thing are equal.
         let is_used = |number: &usize| {
             conjunction.has(&|op| matches!(op, Op::Constant(_, its) | Op::Member(_, its) if its == number))
         };
         let params = params.only(&Vec::from_iter((0..params.all().len()).filter(is_used)));
-        (conjunction != Expr::all([])).then(|| Filter { conjunction, reads: reads.to_vec(), params })
+        (conjunction != Expr::all([])).then(|| Filter::new(conjunction, reads.to_vec(), params))
+    }
+
+    fn new(conjunction: Expr, reads: Vec<Slot>, params: Params) -> Filter {
+        Filter { prepared: Prepared::of(&conjunction, &params), conjunction, reads, params }
+    }
+
+    /// Whether [`Filter::of`] keeps a conjunct.
+    pub fn can_have(conjunct: &Expr, params: &Params) -> bool {
+        is_portable(conjunct, params, MAX_DEPTH - 1)
+    }
+
+    /// Whether it is true of an encoded row, if its [everyday](Expr::is_everyday) conditions decide that. It adds to `steps`.
+    #[inline]
+    pub fn verdict(&self, row: &[u8], steps: &mut usize) -> Option<bool> {
+        let verdict = self.prepared.value(row, &self.params, steps).ok()? == Some(true);
+        debug_assert_ne!(self.evaluate(&Row::new(Cells::of(row)), &drop), Ok(!verdict), "{self:?}");
+        Some(verdict)
+    }
+
+    fn evaluate(&self, row: &Row, charge: &dyn Fn(usize)) -> Evaluated<bool> {
+        passes(&[&self.conjunction], (row, &self.reads), &self.params, &NoSubqueries(charge))
     }
 
     /// Some columns, each with the only texts that a row can have there and not be rejected.
@@ -47,7 +71,10 @@ impl Filter {
 
     /// A row on which the filter raises an error is not rejected, since only the reader knows whether that matters.
     pub fn rejects(&self, row: &Row, charge: &dyn Fn(usize)) -> bool {
-        passes(&[&self.conjunction], (row, &self.reads), &self.params, &NoSubqueries(charge)) == Ok(false)
+        let mut steps = 0;
+        let verdict = self.verdict(row.encoded(), &mut steps);
+        charge(steps);
+        verdict.map_or_else(|| self.evaluate(row, charge), Ok) == Ok(false)
     }
 }
 
@@ -85,6 +112,12 @@ fn is_portable(Expr { op, arguments, .. }: &Expr, params: &Params, depth: usize)
     is_complete && depth > 0 && arguments.iter().all(|argument| is_portable(argument, params, depth - 1))
 }
 
+impl PartialEq for Filter {
+    fn eq(&self, other: &Filter) -> bool {
+        (&self.conjunction, &self.reads, &self.params) == (&other.conjunction, &other.reads, &other.params)
+    }
+}
+
 impl Eq for Filter {}
 
 impl Hash for Filter {
@@ -94,7 +127,7 @@ impl Hash for Filter {
 }
 
 impl From<Filter> for Unchecked {
-    fn from(Filter { conjunction, reads, params }: Filter) -> Unchecked {
+    fn from(Filter { conjunction, reads, params, .. }: Filter) -> Unchecked {
         Unchecked { conjunction, reads, constants: params.all().iter().map(|keys| keys.to_vec()).collect() }
     }
 }
@@ -105,6 +138,6 @@ impl TryFrom<Unchecked> for Filter {
     fn try_from(Unchecked { conjunction, reads, constants }: Unchecked) -> Result<Filter, &'static str> {
         let params = Params::new(constants);
         let is_valid = is_portable(&conjunction, &params, MAX_DEPTH);
-        is_valid.then_some(Filter { conjunction, reads, params }).ok_or("a filter that cannot be evaluated")
+        is_valid.then(|| Filter::new(conjunction, reads, params)).ok_or("a filter that cannot be evaluated")
     }
 }

@@ -10,6 +10,7 @@ mod function;
 mod narrowing;
 mod outline;
 mod params;
+mod prepared;
 mod row_memo;
 mod strings;
 mod subqueries;

@@ -23,7 +23,8 @@ pub struct Reach {
     needs_views: bool,
     /// Whether each row is in one group, and is in the result or not whoever reaches that group, and whenever.
     pub(crate) has_whole_groups: bool,
-    filter: Option<Arc<Filter>>,
+    /// It comes with whether a row that passes it needs no other test.
+    filter: Option<(Arc<Filter>, bool)>,
     /// Whether the rows of the groups come in the order in which the query sends them.
     pub(crate) is_in_order: bool,
 }
@@ -32,6 +33,10 @@ impl Reach {
     /// The same for some of its groups.
     pub fn of(&self, groups: Vec<Group>) -> Reach {
         Reach { groups, filter: self.filter.clone(), ..*self }
+    }
+
+    fn filter(&self) -> Option<Arc<Filter>> {
+        self.filter.as_ref().map(|(filter, _)| filter.clone())
     }
 }
 
@@ -45,13 +50,14 @@ impl Lens {
             // A list that only restricts a subquery's values may name groups which the client has no right to have read.
             Some(groups) if matches!(self.plan.outer().paths[0].keys, Keys::Constant(_)) => {
                 let is_sieved =
-                    theirs.is_some() && filter.as_ref().is_some_and(|it| it.lists().next().is_some());
+                    theirs.is_some() && filter.as_ref().is_some_and(|it| it.0.lists().next().is_some());
                 let searched = match self.scope.expected_group_rows().filter(|_| is_sieved) {
                     Some(rows) => source.groups(at, (SEARCHED_ROWS / rows.max(1)) as usize).await?,
                     None => None,
                 };
                 let Some(searched) = searched else {
-                    let filter = self.plan.outer().narrowing_filter(&self.params).map(Arc::new);
+                    let filter =
+                        self.plan.outer().narrowing_filter(&self.params).map(|it| (it.into(), false));
                     return Ok(Reach {
                         groups,
                         at,
@@ -69,7 +75,14 @@ impl Lens {
         let needs_views = self.home == Home::AsInScope || !is_local;
         let (has_whole_groups, is_in_order) =
             (!needs_views && theirs.is_some(), has_same_index || self.home != Home::OwnKey);
-        Ok(Reach { groups, at, needs_views, has_whole_groups, filter: filter.map(Arc::new), is_in_order })
+        Ok(Reach {
+            groups,
+            at,
+            needs_views,
+            has_whole_groups,
+            filter: filter.map(|(it, is_whole)| (it.into(), is_whole)),
+            is_in_order,
+        })
     }
 
     /// The rows that the scope admits and the client's filter passes, each with the index of its group. It stops at `most`.
@@ -91,7 +104,12 @@ impl Lens {
             if kept.len() == most {
                 break;
             }
+            let mut steps = 0;
+            let verdict = reach.filter.as_ref().and_then(|(filter, is_whole)| {
+                filter.verdict(row.encoded(), &mut steps).filter(|passes| *is_whole || !passes)
+            });
             let is_wanted = match reach.needs_views {
+                _ if let Some(verdict) = verdict.filter(|_| !planted!("lens-skips-scopes-filter")) => verdict,
                 true => self.passes(&row, &mut work)?,
                 false if self.scope.outer().keyed || planted!("lens-skips-scopes-filter") => {
                     self.scope.outer().admits(&row) && self.passes(&row, &mut work)?
@@ -99,7 +117,7 @@ impl Lens {
                 false => self.matches(&row, &mut work)?,
             };
             kept.extend(is_wanted.then_some((index, row)));
-            work += 1;
+            work += 1 + steps / 16;
             if work >= WORK_PER_STEP {
                 source.fuel().spend(std::mem::take(&mut work)).await;
             }
@@ -115,26 +133,26 @@ impl Lens {
         reach: &Reach,
         after: Option<Cursor>,
     ) -> Result<(Vec<(usize, Row)>, Option<Cursor>), S::Error> {
-        let (rows, more) = self.read_after(source, reach, after).await?;
+        let (rows, more, _) = self.read_after(source, reach, after).await?;
         Ok((self.sift(source, reach, rows, usize::MAX).await?, more))
     }
 
-    /// The same before they are [sifted](Lens::sift).
+    /// The same before they are [sifted](Lens::sift), and the [work](sv_model::Page::work) of the read.
     pub(crate) async fn read_after<S: Source>(
         &self,
         source: &S,
         reach: &Reach,
         after: Option<Cursor>,
-    ) -> Result<(Vec<(usize, Row)>, Option<Cursor>), S::Error> {
+    ) -> Result<(Vec<(usize, Row)>, Option<Cursor>, usize), S::Error> {
         let first = reach.groups.partition_point(|group| after.as_ref().is_some_and(|it| *group < it.group));
         if first == reach.groups.len() {
-            return Ok((Vec::new(), None));
+            return Ok((Vec::new(), None, 0));
         }
         let (want, after) =
             (Want::Rows { at: reach.at }, after.map(|it| Cursor { position: reach.at, ..it }));
-        let page = source.read(&reach.groups[first..], want, after, reach.filter.clone()).await?;
+        let page = source.read(&reach.groups[first..], want, after, reach.filter()).await?;
         let rows = page.items.into_iter().filter_map(|item| Some((first + item.group as usize, item.new?)));
-        Ok((rows.collect(), page.more))
+        Ok((rows.collect(), page.more, page.work))
     }
 
     /// A window's first so many rows between two edges. There are fewer only if there are no more.
@@ -150,7 +168,7 @@ impl Lens {
             (OrderedRange::new(order.clone(), edges, count), Vec::new(), 0);
         while found.len() < count && !reach.groups.is_empty() {
             let want = Want::Ordered { at: reach.at, range: Arc::new(range.clone()) };
-            let page = source.read(&reach.groups, want, None, reach.filter.clone()).await?;
+            let page = source.read(&reach.groups, want, None, reach.filter()).await?;
             let next = page.more.as_ref().map(|_| range.after(page.last_row().expect("it ends with a row")));
             let mut rows = Vec::from_iter(page.items.into_iter().filter_map(|item| Some((0, item.new?))));
             // A row that is in several of the groups comes once for each. The copies may differ in a column that was added.

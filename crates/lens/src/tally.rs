@@ -12,12 +12,14 @@ use crate::source::{GivesUp, Source};
 
 /// A tally has this many times the values of each `min` and `max` that a client is sent, so that it outlasts the removal of some.
 const DEPTH: usize = 8;
+/// The work of reading one row and adding it.
+const ROW_WORK: usize = 16;
 
 #[derive(Clone)]
 pub struct Tally {
     pub at: Position,
     pub fold: Fold,
-    /// How many rows were read to make it.
+    /// How many rows were read to make it, or would have been for the same work.
     pub rows: usize,
 }
 
@@ -60,7 +62,7 @@ impl Lens {
         }
     }
 
-    /// Reads the rows. It is `None` if they are more than so many, or than any lens may read.
+    /// Reads the rows. It is `None` if there is another page after so many, or they are more than any lens may read.
     pub async fn tally<S: Source>(
         &self,
         source: &S,
@@ -79,9 +81,9 @@ impl Lens {
     ) -> Result<Option<Tally>, S::Error> {
         let mut tally = Tally { at: reach.at, fold: Fold::new(self.depth()), rows: 0 };
         for _ in 0..most_reads {
-            let (read, more) = self.read_after(source, reach, after).await?;
-            tally.rows += read.len();
-            if tally.rows > most_rows {
+            let (read, more, work) = self.read_after(source, reach, after).await?;
+            tally.rows += read.len().max(work / ROW_WORK);
+            if tally.rows > most_rows && more.is_some() {
                 break;
             }
             let found = self.sift(source, reach, read, usize::MAX).await?;

@@ -68,6 +68,9 @@ pub struct Page {
     /// The sort columns of the row at which an ordered page is cut short, if that may not be its last item.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_seen: Option<Row>,
+    /// About how many hash lookups it took this process to make the page from memory. It is no part of the answer.
+    #[serde(skip)]
+    pub work: usize,
 }
 
 impl Page {

@@ -24,7 +24,8 @@ const STEPS_PER_REREAD_BYTE: usize = 1024;
 const MAX_REREAD_BYTES: usize = 32 << 10;
 /// Smaller rows all count as this large, so that they need not be measured.
 const SMALL_ROW_BYTES: usize = 4096;
-const MOST_SIMPLE: usize = 8;
+/// Whoever reads the rows is given conditions with at most so many operators and operands in all.
+const MOST_SIMPLE_NODES: usize = 48;
 
 /// The steps that a client's filter or aggregate may take on a row, of which it reads so many bytes.
 pub(crate) fn steps_for(bytes: usize) -> usize {
@@ -101,10 +102,20 @@ pub(crate) fn among(conjuncts: &[Expr]) -> Option<&Expr> {
     conjuncts.iter().rfind(|it| matches!(it.op, Op::Narrowing)).map(|it| &it.arguments[0])
 }
 
-/// Whether it tests one column against constants, which cannot fail and takes a few steps.
-fn is_simple(Expr { op, arguments, .. }: &Expr) -> bool {
-    matches!(op, Op::Compare(..) | Op::Member(..) | Op::IsNull)
-        && arguments.iter().all(|it| matches!(it.op, Op::Column { .. } | Op::Constant(..) | Op::Literal(..)))
+/// Those of some conditions that whoever reads the rows can test in a few steps, and whether they are all.
+pub(crate) fn simplest<'e>(conditions: impl Iterator<Item = &'e Expr>, params: &Params) -> (Vec<Expr>, bool) {
+    let (mut simple, mut nodes, mut are_all) = (Vec::new(), 0, true);
+    for condition in conditions {
+        let size = condition.size();
+        if nodes + size <= MOST_SIMPLE_NODES && condition.is_everyday() && Filter::can_have(condition, params)
+        {
+            simple.push(condition.clone());
+            nodes += size;
+        } else {
+            are_all = false;
+        }
+    }
+    (simple, are_all)
 }
 
 impl Plan {
@@ -118,13 +129,12 @@ impl Select {
     /// The simplest conditions of the client's filter, for whoever reads the rows to test first. There are none unless
     /// the shape admits every row that is read, since the time that a read takes would tell about the others.
     pub fn narrowing_filter(&self, params: &Params) -> Option<Filter> {
-        (!self.reaches_hidden_rows).then(|| self.simplest_narrowing(params))?
+        (!self.reaches_hidden_rows)
+            .then(|| Filter::of(self.simplest_narrowing(params).0, &self.reads, params))?
     }
 
-    pub(crate) fn simplest_narrowing(&self, params: &Params) -> Option<Filter> {
-        let filter = among(conjuncts(&self.varying));
-        let simple = filter.into_iter().flat_map(conjuncts).filter(|it| is_simple(it));
-        Filter::of(simple.take(MOST_SIMPLE).cloned(), &self.reads, params)
+    pub(crate) fn simplest_narrowing(&self, params: &Params) -> (Vec<Expr>, bool) {
+        simplest(among(conjuncts(&self.varying)).into_iter().flat_map(conjuncts), params)
     }
 
     /// Whether the client's filter, if there is one, is true of a row that the shape has admitted.

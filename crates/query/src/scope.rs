@@ -2,10 +2,10 @@
 
 use std::cell::Cell;
 
-use sv_expr::{Filter, NoSubqueries, Op};
+use sv_expr::{Expr, Filter, NoSubqueries, Op};
 use sv_model::{Row, Slot};
 
-use crate::narrowing::{among, conjuncts};
+use crate::narrowing::{among, conjuncts, simplest};
 use crate::{Charge, EvalError, Keys, Params, Plan, Select, SelectId, Shape, estimates};
 
 impl Shape {
@@ -80,9 +80,26 @@ impl Plan {
         among(conjuncts(&self.outer().varying)).into_iter().flat_map(|filter| filter.lists(params))
     }
 
-    /// [`Select::narrowing_filter`] for a read of the scope's groups, in place of its own.
-    pub fn narrowing_filter_in(&self, scope: &Plan, params: &Params) -> Option<Filter> {
-        scope.admits_whole_groups().then(|| self.outer().simplest_narrowing(params))?
+    /// [`Select::narrowing_filter`] for a read of the scope's groups, in place of its own. It comes with whether a row of those
+    /// groups is in the result if it passes.
+    ///
+    /// If the shape hides some of those rows, its own conditions come first, and the client's are inside a `CASE`. So they are
+    /// neither tested on a hidden row nor looked up in an index, and the time of the read does not depend on what such a row holds.
+    pub fn narrowing_filter_in(&self, scope: &Plan, params: &Params) -> Option<(Filter, bool)> {
+        let (own, (wanted, is_whole)) = (self.outer(), self.outer().simplest_narrowing(params));
+        if scope.admits_whole_groups() {
+            return Filter::of(wanted, &own.reads, params).zip(Some(is_whole));
+        }
+        let (permitted, is_exact) = match scope.outer().keyed {
+            true => simplest(conjuncts(&scope.outer().fixed).iter(), params),
+            false if scope.asks_only_for_keys(Plan::OUTER) => {
+                let all = conjuncts(&own.fixed).iter().chain(conjuncts(&own.varying));
+                simplest(all.filter(|it| !matches!(it.op, Op::In { .. } | Op::Narrowing)), params)
+            }
+            false => return None,
+        };
+        let choice = Expr::new(Op::Case, [Expr::all(permitted), Expr::all(wanted), Expr::boolean(false)]);
+        is_exact.then(|| Filter::of([choice], &own.reads, params))?.zip(Some(is_whole))
     }
 
     /// Whether each of a select's rows is in one group, and its only subquery is the one that names the groups. That subquery

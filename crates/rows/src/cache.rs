@@ -146,7 +146,9 @@ impl RowCache {
             by: OnceLock::new(),
         };
         let first = (read.groups.len() - groups.len()) as u32;
-        pages::answer(&question, (first, groups), &mut Steps::new(self.fuel.as_ref())).await
+        let steps = &mut Steps::new(self.fuel.as_ref());
+        let page = pages::answer(&question, (first, groups), steps).await?;
+        Some(Page { work: steps.work, ..page })
     }
 }
 

@@ -58,7 +58,7 @@ impl<'a> List<'a> {
     /// Passes over so many rows, and then over those that are not wanted. It stops at the start of a leaf in any case, so
     /// that a step is short. Returns how many rows it has passed, or `None` at the end.
     #[inline]
-    pub fn skip(&mut self, rows: usize, is_wanted: impl Fn(RowId) -> bool) -> Option<usize> {
+    pub fn skip(&mut self, rows: usize, mut is_wanted: impl FnMut(RowId) -> bool) -> Option<usize> {
         self.place.take();
         let all = self.entries.len();
         if let Some(more) = self.entries[rows..].iter().position(|entry| is_wanted(entry.id)) {

@@ -7,7 +7,7 @@ use sv_ports::Read;
 
 use crate::group::Cached;
 use crate::merge::Merge;
-use crate::sieve::Sieve;
+use crate::sieve::{STEPS_PER_UNIT, Sieve};
 use crate::sorted::Place;
 use crate::steps::Steps;
 use crate::view::{MOST_AT_ONCE, Question, View};
@@ -72,8 +72,8 @@ enum Found {
 }
 
 impl Scan<'_> {
-    fn add(&mut self, group: u32, from: Option<&Place>) {
-        self.views[(group - self.first) as usize].add_to(&mut self.merge, group, from, self.sieve);
+    fn add(&mut self, group: u32, from: Option<&Place>) -> usize {
+        self.views[(group - self.first) as usize].add_to(&mut self.merge, group, from, self.sieve)
     }
 
     #[inline]
@@ -89,8 +89,9 @@ impl Scan<'_> {
             let row = list.row();
             let is_found =
                 !(list.is_main && view.hides(&row)) && self.sieve.passes(&row, &mut self.filter_steps);
-            let passed = self.merge.advance(|list| view.skip(list, 1, self.sieve));
-            _ = steps.is_due(2 + passed / 32 + (self.filter_steps - before) / 16);
+            let mut taken = 0;
+            let passed = self.merge.advance(|list| view.skip(list, 1, (self.sieve, &mut taken)));
+            _ = steps.is_due(2 + passed / 32 + (taken + self.filter_steps - before) / STEPS_PER_UNIT);
             if is_found {
                 return Found::Row(group, row);
             }
@@ -143,7 +144,7 @@ async fn rows(mut filling: Filling<'_>, mut scan: Scan<'_>, at: Position, steps:
         let after = read.after.as_ref().filter(|after| (after.position, &after.group) == (at, &cached.group));
         // No key lies between a key and itself with one more NULL.
         let from = after.map(|it| Place::of_primary_key(Key::new(it.primary_key.cells().chain([None]))));
-        scan.add(group, from.as_ref());
+        steps.spend(scan.add(group, from.as_ref())).await;
         loop {
             match scan.next(steps) {
                 Found::Row(..) if filling.is_full() => return filling.with_more(),
@@ -167,8 +168,7 @@ async fn ordered(
         Some(Place::of_sort_key(keys.start)?).filter(|_| range.from.columns > 0 || range.from.is_after);
     scan.end = Some(Place::of_sort_key(keys.end)?);
     for group in (filling.first..).take(scan.views.len()) {
-        scan.add(group, from.as_ref());
-        steps.spend(8).await;
+        steps.spend(8 + scan.add(group, from.as_ref())).await;
     }
     filling.page.items.reserve(range.rows.min(64));
     loop {

@@ -9,6 +9,8 @@ use crate::sorted::Place;
 
 /// Once a read's filter has taken this many steps, it rejects no more rows. Its reader shares the time among users.
 const MOST_STEPS: usize = 4 << 20;
+/// So many of a filter's steps take as long as one unit of work.
+pub(crate) const STEPS_PER_UNIT: usize = 16;
 pub(crate) const MOST_LISTS: usize = 3;
 const MOST_KEYS: usize = 1024;
 /// One search takes about as long as passing over this many rows by their hashes.
@@ -41,6 +43,16 @@ impl<'a> Sieve<'a> {
             .as_ref()
             .filter(|(id, keys)| *id == table && keys.len() <= 1 + rows / ROWS_PER_SEARCH)?;
         Some(keys)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.filter.is_none()
+    }
+
+    /// It is false only if the filter rejects a [narrow row](crate::slab::Slab::narrow_row), which is not copied to find that out.
+    #[inline]
+    pub fn may_pass(&self, row: &[u8], steps: &mut usize) -> bool {
+        row.is_empty() || self.filter.is_none_or(|filter| filter.verdict(row, steps) != Some(false))
     }
 
     /// `steps` is what the filter has taken in this read.

@@ -109,6 +109,13 @@ impl Slab {
         }
     }
 
+    /// The encoding of a narrow row. It is empty for a wide one, or if no row has the number.
+    #[inline]
+    pub fn narrow_row(&self, id: RowId) -> &[u8] {
+        let block = &self.blocks[id as usize / BLOCK_ROWS];
+        &block.packed[block.range(id as usize % BLOCK_ROWS)]
+    }
+
     /// Takes a number that no row has.
     pub fn allot(&mut self) -> RowId {
         self.free.pop().unwrap_or_else(|| {

@@ -10,19 +10,22 @@ const STEP: usize = 4096;
 pub(crate) struct Steps<'a> {
     fuel: Option<&'a Fuel>,
     unpaid: usize,
+    /// All its work so far.
+    pub work: usize,
     /// The work that others may be waiting for. Each step advances it.
     pub doing: Option<Doing>,
 }
 
 impl Steps<'_> {
     pub fn new(fuel: Option<&Fuel>) -> Steps<'_> {
-        Steps { fuel, unpaid: 0, doing: None }
+        Steps { fuel, unpaid: 0, work: 0, doing: None }
     }
 
     /// Counts some work, and returns whether it is time to [rest](Steps::rest).
     #[must_use]
     pub fn is_due(&mut self, work: usize) -> bool {
         self.unpaid += work;
+        self.work += work;
         self.unpaid >= STEP
     }
 

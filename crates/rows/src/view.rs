@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
-use sv_model::{Key, Order, Position, Row, Table, planted};
+use sv_model::{Key, Order, Position, Row, Table, Want, planted};
 use sv_ports::Read;
 use tokio::time::Instant;
 
@@ -15,9 +15,9 @@ use crate::group::{Cached, Logged, MOST_PENDING};
 use crate::memory::{Demand, Memory};
 use crate::merge::{List, Merge, sort};
 use crate::rows::{Base, Index, Need, Rows, hash};
-use crate::sieve::{MOST_LISTS, Sieve};
-use crate::slab::Slab;
-use crate::sorted::{By, Entry, Place, Sorted};
+use crate::sieve::{MOST_LISTS, STEPS_PER_UNIT, Sieve};
+use crate::slab::{RowId, Slab};
+use crate::sorted::{By, Entry, LEAF_ROWS, Place, Sorted};
 use crate::steps::Steps;
 use crate::underway::{Doing, PATIENCE, Underway};
 
@@ -25,6 +25,10 @@ use crate::underway::{Doing, PATIENCE, Underway};
 /// first have to apply so many, or to sort so many rows.
 pub(crate) const MOST_AT_ONCE: usize = 8192;
 pub(crate) const WORK_UNDER_LOCK: usize = 1024;
+/// Passing over rows stops once their filter has taken this many steps.
+const STEPS_AT_ONCE: usize = 1 << 16;
+/// Sorting so many rows for one read is cheaper than keeping an order for them.
+const FEW_ROWS: usize = 32;
 
 /// What one read asks of each of its groups.
 pub(crate) struct Question<'a> {
@@ -64,6 +68,8 @@ struct Correction {
 enum Next<'a> {
     /// With the changes between the rows and the read, the nearest to the read first, and whether they are to be undone.
     Read(View, Vec<Logged>, bool),
+    /// The group lacks the order, and may have so few rows that pass the filter that only those need be sorted.
+    Sift(View, Vec<Logged>, bool),
     Rest(usize),
     Wait(Underway),
     Make(Need<'a>, Arc<Base>, Doing),
@@ -81,9 +87,18 @@ impl Question<'_> {
 
     /// It is `None` if the store must be asked.
     pub async fn view(&self, cached: &Cached, steps: &mut Steps<'_>) -> Option<View> {
+        let mut may_be_rare = !self.sieve.is_empty();
         let (mut view, changes, are_undone) = loop {
-            match self.look(cached)? {
+            match self.look(cached, may_be_rare)? {
                 Next::Read(view, changes, are_undone) => break (view, changes, are_undone),
+                Next::Sift(mut view, changes, are_undone) => {
+                    if let Some(few) = self.few_rows(&view, steps).await {
+                        let sorted = sort(self.by(cached), &view.base.slab, few.into_iter(), steps).await?;
+                        view.sorted = Some(Arc::new(sorted));
+                        break (view, changes, are_undone);
+                    }
+                    may_be_rare = false;
+                }
                 Next::Rest(work) => steps.spend(work).await,
                 Next::Wait(work) => work.wait_while_it_advances(PATIENCE).await.then_some(())?,
                 Next::Make(need, base, doing) => {
@@ -106,7 +121,25 @@ impl Question<'_> {
         Some(view)
     }
 
-    fn look(&self, cached: &Cached) -> Option<Next<'_>> {
+    /// The rows that may pass the filter, unless they are more than this group's share of those that are wanted. If they are
+    /// not, a read in order would have to test the whole group too.
+    async fn few_rows(&self, view: &View, steps: &mut Steps<'_>) -> Option<Vec<RowId>> {
+        let Want::Ordered { range, .. } = &self.read.want else { return None };
+        let (most, end, mut few) =
+            (range.rows.max(FEW_ROWS) / self.read.groups.len(), view.base.slab.end(), Vec::new());
+        for first in (0..end).step_by(LEAF_ROWS) {
+            let (ids, mut taken) = (first..end.min(first + LEAF_ROWS as RowId), 0);
+            let passing = ids.filter(|id| view.may_pass(*id, &self.sieve, &mut taken));
+            few.extend(passing.filter(|id| !view.base.slab.row(*id).encoded().is_empty()).take(most + 1));
+            steps
+                .spend(1 + (end - first).min(LEAF_ROWS as RowId) as usize / 32 + taken / STEPS_PER_UNIT)
+                .await;
+            (few.len() <= most).then_some(())?;
+        }
+        Some(few)
+    }
+
+    fn look(&self, cached: &Cached, may_be_rare: bool) -> Option<Next<'_>> {
         let state = &mut *cached.state.lock();
         cached.covers(state, self.read).then_some(())?;
         // Work that has ended is not charged, and this frees it.
@@ -122,7 +155,7 @@ impl Question<'_> {
             return Some(Next::Rest(work));
         }
         let rows = state.rows.as_mut()?;
-        let (mut sorted, mut hashes) = (None, SmallVec::new());
+        let (mut sorted, mut hashes, mut must_sift) = (None, SmallVec::new(), false);
         if self.sieve.keys(cached.arranged.table.id, rows.len()).is_none() {
             let lists = self.sieve.lists.iter().map(|(slot, _)| Need::Hashes(*slot)).enumerate();
             for (list, need) in self.order.map(|order| (0, Need::Order(order))).into_iter().chain(lists) {
@@ -130,6 +163,7 @@ impl Question<'_> {
                     Some(Index::Order(found)) => sorted = Some(found.clone()),
                     Some(Index::Hashes(_, found)) => hashes.push((found.clone(), list)),
                     Some(Index::Unsortable(_)) => return None,
+                    None if may_be_rare && matches!(need, Need::Order(_)) => must_sift = true,
                     None => match (self.begin_index(need, rows, &mut state.indexing), need) {
                         (Some(next), _) => return Some(next),
                         (None, Need::Order(_)) => return None,
@@ -143,7 +177,8 @@ impl Question<'_> {
         let between = state.changes.range(count.min(state.applied)..count.max(state.applied));
         (between.len() <= MOST_AT_ONCE).then_some(())?;
         let changes = if are_undone { between.cloned().collect() } else { between.rev().cloned().collect() };
-        Some(Next::Read(view, changes, are_undone && !planted!("cached-group-not-undone")))
+        let next = if must_sift { Next::Sift } else { Next::Read };
+        Some(next(view, changes, are_undone && !planted!("cached-group-not-undone")))
     }
 
     /// It is `None` if the read must do without the index.
@@ -224,30 +259,45 @@ impl View {
         self.base.slab.len() == 0 && self.correction.is_none()
     }
 
-    /// Adds its rows from a place on, apart from some that the sieve rejects.
-    pub fn add_to<'a>(&'a self, merge: &mut Merge<'a>, group: u32, from: Option<&Place>, sieve: &Sieve<'_>) {
-        let sorted = self.sorted.as_deref().unwrap_or(&self.base.by_primary_key);
+    /// Adds its rows from a place on, apart from some that the sieve rejects. Returns the work that this took.
+    pub fn add_to<'a>(
+        &'a self,
+        merge: &mut Merge<'a>,
+        group: u32,
+        from: Option<&Place>,
+        sieve: &Sieve<'_>,
+    ) -> usize {
+        let (sorted, mut steps) = (self.sorted.as_deref().unwrap_or(&self.base.by_primary_key), 0);
         if let Some(mut list) = List::new(group, (&self.base.slab, sorted), from, true)
-            && self.skip(&mut list, 0, sieve).is_some()
+            && self.skip(&mut list, 0, (sieve, &mut steps)).is_some()
         {
             merge.add(list);
         }
         let others =
             self.correction.as_ref().and_then(|it| List::new(group, (&it.slab, &it.sorted), from, false));
         others.into_iter().for_each(|list| merge.add(list));
+        steps / STEPS_PER_UNIT
     }
 
-    /// [Passes over](List::skip) so many rows of one of its lists, and then over those whose hashes the sieve rejects.
+    /// [Passes over](List::skip) so many rows of one of its lists, and then over some that the sieve rejects.
     #[inline]
-    pub fn skip(&self, list: &mut List<'_>, rows: usize, sieve: &Sieve<'_>) -> Option<usize> {
-        let Some((first, others)) = self.hashes.split_first().filter(|_| list.is_main) else {
-            return list.skip(rows, |_| true);
-        };
-        let (hashes, passes) = (&first.0[..], &*sieve.lists[first.1].1);
-        list.skip(rows, |id| {
-            passes[usize::from(hashes[id as usize])]
-                && others.iter().all(|(hashes, list)| sieve.lists[*list].1[usize::from(hashes[id as usize])])
-        })
+    pub fn skip(
+        &self,
+        list: &mut List<'_>,
+        rows: usize,
+        (sieve, steps): (&Sieve<'_>, &mut usize),
+    ) -> Option<usize> {
+        match list.is_main && !sieve.is_empty() {
+            true => list.skip(rows, |id| self.may_pass(id, sieve, steps)),
+            false => list.skip(rows, |_| true),
+        }
+    }
+
+    /// It is false only if the sieve rejects a row of the base. It tests no more rows once they have taken many `steps`.
+    #[inline]
+    fn may_pass(&self, id: RowId, sieve: &Sieve<'_>, steps: &mut usize) -> bool {
+        self.hashes.iter().all(|(hashes, list)| sieve.lists[*list].1[usize::from(hashes[id as usize])])
+            && (*steps > STEPS_AT_ONCE || sieve.may_pass(self.base.slab.narrow_row(id), steps))
     }
 
     /// Whether a row of the base is otherwise at the read's position.

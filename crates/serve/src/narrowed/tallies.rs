@@ -70,7 +70,15 @@ impl Tallies {
         let (mut parts, others) = self.divide(&name, (lens, history), &reach.groups, false);
         let others = reach.of(others);
         let mut sum = match lens.tally(source, &others, self.least_rows).await? {
-            Some(few) => few.fold,
+            Some(few) if few.rows <= self.least_rows => few.fold,
+            Some(many) => {
+                let new = self.divide(&name, (lens, history), &others.groups, true).0;
+                let whole = new.first().filter(|part| part.groups == others.groups);
+                if let Some(mut kept) = whole.and_then(|part| part.tally.try_lock().ok()) {
+                    *kept = Charged::new(&self.account, Class::Cache, many.clone()).ok();
+                }
+                many.fold
+            }
             None => {
                 let (new, refused) = self.divide(&name, (lens, history), &others.groups, true);
                 parts.extend(new);

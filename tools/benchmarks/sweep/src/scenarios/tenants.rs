@@ -216,7 +216,7 @@ impl<'a> Desk<'a> {
             let file = folder.join(format!("{unit}-{class}.perf").replace([' ', '\''], "-"));
             let pid = self.engine.pid().unwrap_or_default().to_string();
             Command::new("perf")
-                .args(["record", "-F", "1999", "--call-graph", "dwarf", "-p", &pid, "-o"])
+                .args(["record", "-F", "1999", "-g", "-p", &pid, "-o"])
                 .arg(file)
                 .stderr(Stdio::null())
                 .spawn()
