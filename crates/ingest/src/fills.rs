@@ -244,19 +244,27 @@ pub async fn scan_keys(leadership: &Leadership, scan: KeyScan) -> Result<Scanned
         return Err(too_many());
     }
     let mut parts = leadership.session.scan_keys(table.clone(), arrangement.clone()).await?;
-    let mut hashes = Vec::new();
+    let (mut hashes, mut listed, mut bytes) = (Vec::new(), Vec::new(), 0);
     while let Some(part) = parts.next().await {
         match part? {
             FillPart::Rows(rows) if hashes.len() + rows.len() > most_keys => return Err(too_many()),
             FillPart::Rows(rows) => {
-                hashes.extend(rows.iter().map(|row| KeyFilter::hash(arrangement.by.key(row).encoded())));
+                for key in rows.iter().map(|row| arrangement.by.key(row)) {
+                    hashes.push(KeyFilter::hash(key.encoded()));
+                    bytes += key.encoded().len();
+                    match hashes.len() <= ScannedKeys::MOST_LISTED && bytes <= ScannedKeys::MOST_LISTED_BYTES
+                    {
+                        true => listed.push(key),
+                        false => listed.clear(),
+                    }
+                }
             }
             FillPart::End { visible_through, watermark } => {
                 let read = FinishedRead { table, visible_through, watermark };
                 await_watermark(leadership, read, Priority::Background).await?;
                 let mut keys = KeyFilter::for_keys(hashes.len() + SPARE_KEYS.min(most_keys - hashes.len()));
                 hashes.into_iter().for_each(|hash| keys.insert(hash));
-                return Ok(ScannedKeys { keys, visible_through, watermark });
+                return Ok(ScannedKeys { keys, visible_through, watermark, listed });
             }
         }
     }

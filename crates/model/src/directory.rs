@@ -48,6 +48,14 @@ pub struct ScannedKeys {
     pub keys: KeyFilter,
     pub visible_through: Position,
     pub watermark: Position,
+    /// The keys themselves, unless they are too many or too long.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub listed: Vec<crate::Key>,
+}
+
+impl ScannedKeys {
+    pub const MOST_LISTED: usize = 1 << 16;
+    pub const MOST_LISTED_BYTES: usize = 4 << 20;
 }
 
 /// A blocked Bloom filter of encoded keys. A key sets one bit in each word of one block, so it touches one cache line.

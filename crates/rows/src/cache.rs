@@ -20,7 +20,7 @@ use crate::sweep::Sweep;
 use crate::view::Question;
 
 /// A read of more groups is left to the store.
-const MOST_GROUPS: usize = 4096;
+const MOST_GROUPS: usize = 16_384;
 
 pub struct Config {
     /// The process's.

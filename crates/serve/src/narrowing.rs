@@ -54,7 +54,7 @@ pub fn explain_narrowing(shape: &Shape, (plan, params): (Plan, Params), scope: P
             "this query is not derived, and gets a subscription of its own ({reason}):\n  {why}\n"
         );
     }
-    let most = Tuning::default().groups_per_turn.get() / 4;
+    let most = Tuning::default().groups_per_turn.get();
     let conditions = [
         has_own_key.then(|| {
             "has no other query of the shape open, since this one has a key of its own (own_key)".to_owned()

@@ -28,6 +28,8 @@ pub struct Config {
     pub row_writes_per_second: u32,
     /// The memory for directories, which take 4 bytes for each group that has rows.
     pub directory_bytes: usize,
+    /// An arrangement that is no larger is filled whole, once many of its groups have been filled one by one.
+    pub read_ahead_bytes: u64,
     /// How much of a large transaction, fill or roll-back is worked on in memory at once.
     pub chunk_bytes: usize,
     /// How often the node makes its state durable, and enforces its bounds.
@@ -60,6 +62,7 @@ impl Default for Config {
             cached_group_bytes: 512 << 10,
             row_writes_per_second: 2000,
             directory_bytes: 128 << 20,
+            read_ahead_bytes: 32 << 20,
             chunk_bytes: 1 << 20,
             save_interval: Duration::from_secs(1),
             position_timeout: Duration::from_secs(5),

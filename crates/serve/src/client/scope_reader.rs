@@ -109,7 +109,7 @@ impl<'a> ScopeReader<'a> {
 
     /// The engine deals with them all before it pauses.
     fn most_groups(&self) -> usize {
-        self.client.front.config.tuning.groups_per_turn.get() / 4
+        self.client.front.config.tuning.groups_per_turn.get()
     }
 
     /// How long it waits out an outage of the store, as a subscription would. A client that is sent away must bring the same

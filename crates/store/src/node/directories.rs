@@ -1,6 +1,7 @@
 //! Gets directories, one at a time and in the background: from a peer if one has it, and otherwise by a scan of the source.
 //!
-//! Only a serve node's call leads to a scan, and all of those go to one node. The others copy its directory when they
+//! A serve node's call leads to a scan, and all of those go to one node. So does [reading ahead](super::read_ahead).
+//! The others copy its directory when they
 //! have groups of that arrangement to fill.
 
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ const KEY_BYTES: usize = 4;
 pub enum Means {
     Peers,
     PeersOrScan,
+    /// A scan in any case, after which its groups are [filled](super::read_ahead).
+    ScanAndFill,
 }
 
 enum Wish {
@@ -97,7 +100,8 @@ pub async fn run(session: &Arc<StoreSession>) -> Infallible {
 
 async fn obtain(session: &Arc<StoreSession>, means: Means, id: ArrangementId) -> Result<(), StoreError> {
     let (replica, history) = (&session.replica, session.replica.source_history());
-    if replica.directories.with(id, |it| Some(it.keys.is_crowded())) == Some(false) {
+    let needs_scan = means == Means::ScanAndFill;
+    if !needs_scan && replica.directories.with(id, |it| Some(it.keys.is_crowded())) == Some(false) {
         return Ok(());
     }
     // No directory takes over half of the room that is left.
@@ -110,7 +114,9 @@ async fn obtain(session: &Arc<StoreSession>, means: Means, id: ArrangementId) ->
     let complete = |directory| {
         replica.check_source_history(history).and_then(|()| replica.directories.complete(id, directory))
     };
-    for node in session.context.peers.holders(Shard::of_directory(id)).unwrap_or_default() {
+    for node in
+        session.context.peers.holders(Shard::of_directory(id)).filter(|_| !needs_scan).unwrap_or_default()
+    {
         if let Ok(Some(directory)) =
             ask(session, node, Priority::Background, PeerRequest::Directory(read)).await
         {
@@ -128,5 +134,9 @@ async fn obtain(session: &Arc<StoreSession>, means: Means, id: ArrangementId) ->
     }
     session.wait_for(Mark::whole(scanned.watermark), SOURCE_TIMEOUT).await?;
     tracing::info!(bytes = scanned.keys.bytes(), "the store has scanned an arrangement's keys");
-    complete(Directory { since, keys: scanned.keys })
+    complete(Directory { since, keys: scanned.keys })?;
+    if needs_scan && let Err(error) = super::read_ahead::fill_all(session, id, scanned.listed).await {
+        tracing::debug!(%error, "an arrangement could not be read ahead");
+    }
+    Ok(())
 }

@@ -88,7 +88,11 @@ async fn carry_out(
         outcome.inspect_err(|error| session.fills.note_answer(table, Some(error)))
     };
     let from_source = stream::iter(parts).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, request);
-    or_from_far_peers(session, fill, &groups, from_source).await
+    or_from_far_peers(session, fill, &groups, from_source).await?;
+    if is_plain && fill.priority != Priority::Scan {
+        super::read_ahead::note_fill(session, fill.arrangement, &groups);
+    }
+    Ok(())
 }
 
 async fn fill_from_source(
@@ -107,16 +111,25 @@ async fn fill_from_source(
     };
     let silent = |_| Outage::Source("the database did not answer".into());
     let mut parts = timeout(SOURCE_TIMEOUT, session.context.ingest.fill(request)).await.map_err(silent)??;
+    // A few rows wait for the end, so that they take no trip of their own to another thread.
+    let mut few = Vec::new();
     while let Some(part) = timeout(SOURCE_TIMEOUT, parts.next()).await.map_err(silent)? {
         let part = part?;
         session.fills.note_answer(intake.arrangement.table, None);
         match part {
-            FillPart::Rows(rows) => intake = session.take_rows(intake, rows).await?,
+            FillPart::Rows(mut rows) => {
+                few.append(&mut rows);
+                if few.iter().map(|row| row.encoded().len()).sum::<usize>()
+                    > session.context.config.chunk_bytes / 16
+                {
+                    intake = session.take_rows(intake, std::mem::take(&mut few)).await?;
+                }
+            }
             FillPart::End { visible_through, watermark } => {
                 drop(parts);
                 session.wait_for(Mark::whole(watermark), SOURCE_TIMEOUT).await?;
                 session.replica.check_source_history(history)?;
-                return session.finish_intake(intake, visible_through).await;
+                return session.finish_intake_with(intake, few, visible_through).await;
             }
         }
         if intake.is_refused() {

@@ -11,6 +11,7 @@ mod handover;
 mod mirror;
 mod peer;
 mod peer_fill;
+mod read_ahead;
 mod salvage;
 mod session;
 mod supervise;

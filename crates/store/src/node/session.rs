@@ -18,6 +18,7 @@ use super::NodeContext;
 use super::applied::AppliedMark;
 use super::directories::DirectoryWishes;
 use super::fill_queue::{Asker, FillQueue};
+use super::read_ahead::ReadAhead;
 use super::wide_reads::WideReads;
 use crate::DiskError;
 use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange};
@@ -57,6 +58,7 @@ pub struct StoreSession {
     pub fills: FillQueue,
     pub directory_wishes: DirectoryWishes,
     pub wide_reads: WideReads,
+    pub read_ahead: ReadAhead,
     pub shards_changed: Notify,
     /// Whether it has replayed what it missed while it was closed, or cut off from the log.
     pub caught_up: AtomicBool,
@@ -101,6 +103,7 @@ impl StoreSession {
             fills: FillQueue::default(),
             directory_wishes: DirectoryWishes::default(),
             wide_reads: WideReads::default(),
+            read_ahead: ReadAhead::default(),
             shards_changed: Notify::new(),
             caught_up: AtomicBool::new(false),
             failure: watch::Sender::new(None),
@@ -169,11 +172,24 @@ impl StoreSession {
 
     pub async fn finish_intake(
         self: &Arc<Self>,
-        mut intake: Intake,
+        intake: Intake,
         visible_through: Position,
     ) -> Result<(), StoreError> {
-        let intake =
-            self.work(move |replica| intake.finish(replica, visible_through).map(|()| intake)).await?;
+        self.finish_intake_with(intake, Vec::new(), visible_through).await
+    }
+
+    /// The same, with the last of its rows.
+    pub async fn finish_intake_with(
+        self: &Arc<Self>,
+        mut intake: Intake,
+        rows: Vec<Row>,
+        visible_through: Position,
+    ) -> Result<(), StoreError> {
+        let finish = move |replica: &Replica| {
+            intake.take_rows(replica, &rows)?;
+            intake.finish(replica, visible_through).map(|()| intake)
+        };
+        let intake = self.work(finish).await?;
         self.fills.refuse(&intake);
         Ok(())
     }
@@ -273,16 +289,7 @@ impl StoreSession {
             if !read.is_within(&self.replica.coverage().catalog.lineage) {
                 return Err(Outage::Stale.into());
             }
-            if read.groups.len() <= INLINE_GROUPS
-                && PageBuilder::new(&self.replica, &read, false).is_known_to_be_empty()
-            {
-                return Ok(Page::default());
-            }
-            let page = PageBuilder::new(&self.replica, &read, false);
-            if read.groups.len() <= INLINE_GROUPS
-                && page.is_in_memory()
-                && let Ok(ReadOutcome::Page(page)) = self.replica.read(&read, false)
-            {
+            if let Some(ReadOutcome::Page(page)) = self.read_at_once(&read) {
                 return Ok(page);
             }
             self.read_from_disk(Arc::new(with_libraries(read).await?), may_fill).await
@@ -303,15 +310,34 @@ impl StoreSession {
         self.while_open(answer).await
     }
 
+    /// The outcome of a small read, if memory alone gives it. A trip to another thread would cost more than the read.
+    fn read_at_once(&self, read: &Read) -> Option<ReadOutcome> {
+        let page =
+            (read.groups.len() <= INLINE_GROUPS).then(|| PageBuilder::new(&self.replica, read, false))?;
+        if page.is_known_to_be_empty() {
+            Some(ReadOutcome::Page(Page::default()))
+        } else if page.is_in_memory() {
+            self.replica.read(read, false).ok()
+        } else {
+            page.missing().map(ReadOutcome::Missing)
+        }
+    }
+
     async fn read_from_disk(self: &Arc<Self>, read: Arc<Read>, may_fill: bool) -> Result<Page, StoreError> {
         let deadline = Instant::now() + self.context.config.fill_timeout;
         let (mut is_long, mut fills) = (read.turn_priority() >= Priority::Scan, 0);
         let (on_the_page, mut charges) = Tab::open();
         let tab = Some(read.tab.as_ref().unwrap_or(&on_the_page));
         loop {
-            let turns = if is_long { &self.long_turns } else { &self.turns };
-            let (shared, turn) = (read.clone(), turns.take(read.priority).await);
-            match self.work_in(turn, move |replica| replica.read(&shared, is_long)).await? {
+            let outcome = match self.read_at_once(&read).filter(|it| !matches!(it, ReadOutcome::Slow)) {
+                Some(outcome) => outcome,
+                None => {
+                    let turns = if is_long { &self.long_turns } else { &self.turns };
+                    let (shared, turn) = (read.clone(), turns.take(read.priority).await);
+                    self.work_in(turn, move |replica| replica.read(&shared, is_long)).await?
+                }
+            };
+            match outcome {
                 ReadOutcome::Page(page) => {
                     self.wide_reads.note(&read);
                     return Ok(Page { filled_bytes: Tab::take_sum(&mut charges), ..page });

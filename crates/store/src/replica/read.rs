@@ -87,6 +87,15 @@ impl<'a> PageBuilder<'a> {
             && bytes <= self.replica.config.chunk_bytes
     }
 
+    /// The groups that must be filled before its first page of rows, if there are any and the history allows a fill.
+    pub fn missing(&self) -> Option<Vec<Group>> {
+        let (Read { groups, want, after, .. }, resident) = (self.read, &self.replica.resident);
+        (after.is_none() && !matches!(want, Want::Changes { .. })).then_some(())?;
+        let missing = Vec::from_iter(groups.iter().filter(|group| !resident.contains(group)).cloned());
+        let may_fill = || self.replica.check_history(&Footprint::of(groups), self.after).is_ok();
+        (!missing.is_empty() && may_fill()).then_some(missing)
+    }
+
     pub fn run(mut self) -> Result<ReadOutcome, ReplicaError> {
         let (replica, read) = (self.replica, self.read);
         match read.want {

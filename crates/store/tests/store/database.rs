@@ -470,7 +470,8 @@ impl Ingest for Database {
         let mut keys = sv_model::KeyFilter::for_keys(1000);
         rows.iter().for_each(|row| keys.insert(sv_model::KeyFilter::hash(arrangement.by.key(row).encoded())));
         sleep(delay).await;
-        Ok(sv_model::ScannedKeys { keys, visible_through, watermark: self.write([]) })
+        let listed = rows.iter().map(|row| arrangement.by.key(row)).collect();
+        Ok(sv_model::ScannedKeys { keys, visible_through, watermark: self.write([]), listed })
     }
 
     async fn join(&self, _: TableName) -> Result<Position, IngestError> {

@@ -43,6 +43,8 @@ struct Cost {
     tenants: &'static str,
     count: u64,
     cpu_ms: f64,
+    /// How many statements read rows from Postgres.
+    reads: f64,
     waits: Histogram,
 }
 
@@ -72,6 +74,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
                 |it: &Arc<Agent>| it.screen.lock().open(further(&it.tenant, it.id).swap_remove(kind).1);
             let cost = desk.each((name, class), &agents, open).await?;
             (all.count, all.cpu_ms) = (all.count + cost.count, all.cpu_ms + cost.cpu_ms);
+            all.reads += cost.reads;
             all.waits.merge(&cost.waits);
             show(report, cost, None);
             desk.check(&agents, 1, report).await?;
@@ -134,7 +137,7 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
 
 impl Cost {
     fn new(unit: &str, tenants: &'static str) -> Cost {
-        Cost { unit: unit.into(), tenants, count: 0, cpu_ms: 0.0, waits: Histogram::default() }
+        Cost { unit: unit.into(), tenants, count: 0, cpu_ms: 0.0, reads: 0.0, waits: Histogram::default() }
     }
 
     /// `share` is how much of the baseline's CPU it may take.
@@ -149,6 +152,7 @@ impl Cost {
             ("tenants", (*tenants).into()),
             ("count", self.count.into()),
             ("cpu_us_each", figure(each)),
+            ("reads_each", figure(self.reads / self.count as f64)),
             ("p50_ms", wait(0.5)),
             ("p99_ms", wait(0.99)),
             ("of_baseline", figure(ratio.unwrap_or(f64::INFINITY))),
@@ -223,9 +227,11 @@ impl<'a> Desk<'a> {
         });
         let perf = perf.transpose()?;
         sleep_until(now() + perf.as_ref().map_or(0, |_| 400_000)).await;
-        let before = self.cpu_when_idle().await?;
+        let reads = || self.engine.metric("sharedview_source_reads_total");
+        let (earlier_reads, before) = (reads().await?, self.cpu_when_idle().await?);
         work.await?.into_iter().for_each(|wait| cost.waits.record(wait));
         (cost.cpu_ms, cost.count) = (self.cpu_when_idle().await? - before, cost.waits.count());
+        cost.reads = reads().await? - earlier_reads;
         if let Some(mut perf) = perf {
             kill(Pid::from_raw(perf.id() as i32), Signal::SIGINT)?;
             perf.wait()?;
