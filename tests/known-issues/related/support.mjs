@@ -5,6 +5,7 @@ import { pathToFileURL } from 'node:url';
 import WebSocket from 'ws';
 import { Postgres, dir, env } from '../lib.mjs';
 import { Guarded, token } from '../common.mjs';
+export { WebSocket };
 export const load = (file) => import(pathToFileURL(path.join(env.SHAREDVIEW_CLIENT, file)));
 export const { createClient } = await load('dist/index.js');
 
