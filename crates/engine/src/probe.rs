@@ -4,12 +4,15 @@
 //! view that the subscription reaches must therefore have been hydrated first.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use sv_model::value::TOO_MUCH_WORK;
 use sv_model::{Group, Key, Position, Row, Slot, planted};
-use sv_query::{EvalError, Keys, Params, Plan, RowMemo, SECOND_ROW, SelectId, Subqueries, might_equal};
+use sv_query::{
+    EvalError, Filter, Keys, Params, Plan, RowMemo, SECOND_ROW, SelectId, Subqueries, might_equal,
+};
 
-use crate::budget::filter_units;
+use crate::budget::{Budget, filter_units};
 use crate::ids::{FamilyId, Map, PathId, Set};
 use crate::plan::{SharedPlan, groups_in};
 use crate::progress::Span;
@@ -76,6 +79,15 @@ impl<'a> Reader<'a> {
     /// The subscription must be a window.
     pub fn limit(self) -> usize {
         self.plan.plan.limit(self.params).expect("only a window has a limit")
+    }
+
+    /// What whoever reads the subscription's rows at a position can test of its client's filter.
+    pub fn narrowing_filter(self, position: Position, budget: &mut Budget) -> Option<Arc<Filter>> {
+        let (memo, most) = (&mut Memo::default(), self.plan.tuning.groups_per_turn.get());
+        let values = &mut |select| self.at(position, memo).few_values(select, most).ok().flatten();
+        let filter = self.plan.outer().narrowing_filter_with(self.params, values);
+        budget.charge(4 * memo.take_steps());
+        filter.map(Arc::new)
     }
 
     /// The memo must have been used with no other subscription's constants.
@@ -252,6 +264,25 @@ impl<'a> Probe<'a> {
                 Ok(count > most)
             }),
         })
+    }
+
+    /// A subquery's values, and perhaps others, unless finding them would visit more than so many views and values.
+    fn few_values(&self, select: SelectId, most: usize) -> Result<Option<Vec<Key>>, EvalError> {
+        let (mut count, mut values) = (0, Vec::new());
+        let mut is_too_many = |view: &View| {
+            count += 1 + view.values.len();
+            Ok(count > most)
+        };
+        if self.any_view(select, &mut is_too_many)? {
+            return Ok(None);
+        }
+        let mut add = |value: &Key| {
+            values.push(value.clone());
+            Ok(false)
+        };
+        self.listing().any_key(Keys::Values(select), &mut add)?;
+        Ok(Some(values)
+            .filter(|values| values.iter().map(|it| it.encoded().len()).sum::<usize>() <= 64 * most))
     }
 
     /// Visits the keys of one access path, some perhaps more than once. It [may visit others](Probe::listing).

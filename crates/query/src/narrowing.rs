@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use sv_expr::{Evaluator, Expr, Filter, Op};
-use sv_model::{Row, Slot, Table, TableName, planted};
+use sv_model::{Key, Row, Slot, Table, TableName, planted};
 
 use crate::parse::{self, Node};
 use crate::value::Allowance;
-use crate::{EvalError, Joined, Joins, Params, Plan, Query, QueryError, Select, Shape, Subqueries};
+use crate::{EvalError, Joined, Joins, Params, Plan, Query, QueryError, Select, SelectId, Shape, Subqueries};
 
 /// Any user can have many such filters, so each gets far less than a shape's own: this many operators and operands, and
 /// for each row about a millisecond, with more steps for each byte that it reads.
@@ -129,8 +129,28 @@ impl Select {
     /// The simplest conditions of the client's filter, for whoever reads the rows to test first. There are none unless
     /// the shape admits every row that is read, since the time that a read takes would tell about the others.
     pub fn narrowing_filter(&self, params: &Params) -> Option<Filter> {
-        (!self.reaches_hidden_rows)
-            .then(|| Filter::of(self.simplest_narrowing(params).0, &self.reads, params))?
+        self.narrowing_filter_with(params, &mut |_| None)
+    }
+
+    /// The same for a read at one position. A column that must be `IN` a subquery is tested against the list of that subquery's
+    /// values, if `values` gives them. So a rare label is looked up among the rows, as a list of ids would be.
+    pub fn narrowing_filter_with(
+        &self,
+        params: &Params,
+        values: &mut dyn FnMut(SelectId) -> Option<Vec<Key>>,
+    ) -> Option<Filter> {
+        let filter = among(conjuncts(&self.varying)).filter(|_| !self.reaches_hidden_rows)?;
+        let listed = conjuncts(filter).iter().find_map(|it| match (&it.op, &it.arguments[..]) {
+            (Op::In { select, types, .. }, [column]) if column.key_column().is_some() => Some((
+                Expr::new(Op::Member(types[0].clone(), params.all().len()), [column.clone()]),
+                values(*select)?,
+            )),
+            _ => None,
+        });
+        let simple = self.simplest_narrowing(params).0;
+        let Some((member, list)) = listed else { return Filter::of(simple, &self.reads, params) };
+        let params = Params::new(params.all().iter().map(|keys| keys.to_vec()).chain([list]).collect());
+        Filter::of([member].into_iter().chain(simple), &self.reads, &params)
     }
 
     pub(crate) fn simplest_narrowing(&self, params: &Params) -> (Vec<Expr>, bool) {

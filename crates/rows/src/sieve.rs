@@ -12,9 +12,12 @@ const MOST_STEPS: usize = 4 << 20;
 /// So many of a filter's steps take as long as one unit of work.
 pub(crate) const STEPS_PER_UNIT: usize = 16;
 pub(crate) const MOST_LISTS: usize = 3;
-const MOST_KEYS: usize = 1024;
+const MOST_KEYS: usize = 16_384;
 /// One search takes about as long as passing over this many rows by their hashes.
 const ROWS_PER_SEARCH: usize = 64;
+/// With more keys than this, their hashes pass most rows, and one search takes as long as testing a few.
+const FEW_KEYS: usize = 128;
+const TESTS_PER_SEARCH: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Sieve<'a> {
@@ -38,11 +41,9 @@ impl<'a> Sieve<'a> {
 
     /// The primary keys to look for, if that is the quicker way to read a group of so many rows.
     pub fn keys(&self, table: TableId, rows: usize) -> Option<&[Place]> {
-        let (_, keys) = self
-            .keys
-            .as_ref()
-            .filter(|(id, keys)| *id == table && keys.len() <= 1 + rows / ROWS_PER_SEARCH)?;
-        Some(keys)
+        let (_, keys) = self.keys.as_ref().filter(|(id, _)| *id == table)?;
+        let rows_per_search = if keys.len() <= FEW_KEYS { ROWS_PER_SEARCH } else { TESTS_PER_SEARCH };
+        (keys.len() <= 1 + rows / rows_per_search).then_some(keys)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -111,9 +111,12 @@ impl Question<'_> {
         };
         let Base { slab, by_primary_key } = &*view.base;
         if let Some(keys) = self.sieve.keys(cached.arranged.table.id, slab.len()) {
-            let found = Vec::from_iter(keys.iter().filter_map(|key| by_primary_key.find(slab, key)));
+            let mut found = Vec::new();
+            for some in keys.chunks(LEAF_ROWS) {
+                found.extend(some.iter().filter_map(|key| by_primary_key.find(slab, key)));
+                steps.spend(8 * some.len()).await;
+            }
             view.sorted = Some(Arc::new(sort(self.by(cached), slab, found.into_iter(), steps).await?));
-            steps.spend(2 * keys.len()).await;
         }
         if !changes.is_empty() {
             view.correction = Some(Box::pin(self.correction(cached, changes, are_undone, steps)).await?);

@@ -2,6 +2,7 @@
 //! enough, and otherwise asks the engine for a page of catch-up. Both give the same events in the same order, so
 //! it can change from one to the other anywhere, even inside a transaction.
 
+mod backlog;
 mod narrowed;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use sv_model::{Position, Witness};
 use sv_query::Plan;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use self::backlog::Backlog;
 use crate::client::Client;
 use crate::lane::Lane;
 use crate::refusal::Refusal;
@@ -50,6 +52,7 @@ pub struct Feed {
     memory: Option<Memory>,
     /// It has had no event after this position.
     quiet_since: Position,
+    backlog: Backlog,
 }
 
 /// Some events that follow a feed's place, and where they lead.
@@ -87,6 +90,7 @@ impl Feed {
             drained_at,
             pages_asked,
             pages_inside: 0,
+            backlog: Backlog::default(),
             catching_up,
             memory,
         }
@@ -292,7 +296,9 @@ impl Feed {
     pub(crate) fn next_page(&mut self) -> impl Future<Output = (Feed, Result<Chunk, Refusal>)> + use<> {
         let mut feed = Feed { memory: self.memory.take(), ..self.fork() };
         async move {
-            if feed.memory.is_some() {
+            if feed.gives_up().await {
+                return (feed, Err(Refusal::Refetch("too_far_behind")));
+            } else if feed.memory.is_some() {
                 let chunk = feed.advance(Until::Nothing).await;
                 feed.is_current &= feed.progress.complete() >= feed.head;
                 return (feed, chunk);
@@ -414,6 +420,7 @@ impl Feed {
             outcome => outcome?,
         };
         let (events, reached) = self.client.front.held_pages.hand_over(page);
+        self.note_backlog(&events);
         let earlier_pages = if reached.begun() == self.progress.begun() { self.pages_inside } else { 0 };
         self.pages_inside = earlier_pages.saturating_add(1);
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
@@ -421,6 +428,7 @@ impl Feed {
     }
 
     fn note_events(&mut self, events: &[Event]) {
+        self.backlog = if self.is_current { Backlog::Recent } else { self.backlog };
         self.quiet_since = events.last().map_or(self.quiet_since, |last| last.candidate.position);
     }
 

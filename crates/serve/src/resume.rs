@@ -28,7 +28,7 @@ use crate::shared::{ChangesWeight, RowsWeight};
 use crate::tail::Chunk;
 
 /// A client is sent up to this many times its rows in changes, on top of the fixed allowance.
-const ROWS_FACTOR: u64 = 8;
+pub(crate) const ROWS_FACTOR: u64 = 8;
 /// About what the protocol adds to a row to make a message of it.
 const MESSAGE_BYTES: u64 = 200;
 /// Rows may have to come from Postgres, which a resume does not otherwise need. It waits only this long for a page.
@@ -105,7 +105,7 @@ fn weight_of_row(row: &Row) -> u64 {
     MESSAGE_BYTES + row.encoded().len() as u64
 }
 
-fn weight_of(events: &[Event]) -> u64 {
+pub(crate) fn weight_of(events: &[Event]) -> u64 {
     let rows = events.iter().filter_map(|it| it.candidate.after.as_ref().or(it.candidate.before.as_ref()));
     rows.map(weight_of_row).sum()
 }
@@ -125,7 +125,7 @@ fn estimate(page: &Chunk, head: Position) -> u64 {
 }
 
 /// Stops counting at `limit`.
-async fn weigh_rows(client: &Client, at: Position, limit: u64) -> Option<u64> {
+pub(crate) async fn weigh_rows(client: &Client, at: Position, limit: u64) -> Option<u64> {
     let (mut weight, mut after) = (0, None);
     loop {
         let page = timeout(PAGE_PATIENCE, client.first_sync(at, after)).await.ok()?.ok()?;

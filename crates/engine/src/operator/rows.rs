@@ -136,8 +136,8 @@ impl RowsOpening {
             Filtered::All if reading.scan.is_finished() => None,
             Filtered::All if is_late && let Some(cursor) = reading.scan.resume_point() => Some(cursor),
             Filtered::All => {
-                let filter = reader.plan.outer().narrowing_filter(reader.params);
-                worker.read_next_with(shared, place.asker, &reading.scan, filter.map(Into::into));
+                let filter = reader.narrowing_filter(at, budget);
+                worker.read_next_with(shared, place.asker, &reading.scan, filter);
                 return Ok(None);
             }
         };

@@ -98,7 +98,7 @@ impl FirstRows {
             others,
             streams,
             is_keyed: reader.plan.plan.selects.iter().all(|select| select.keyed),
-            narrowing: reader.plan.outer().narrowing_filter(reader.params).map(Arc::new),
+            narrowing: reader.narrowing_filter(at, budget),
             memo,
             rows,
             bytes,

@@ -267,7 +267,10 @@ impl<S: ChannelShape> Slot<S> {
                 }
                 // Admission reads only the transaction's first page, so it would not meet this failure again. It is
                 // needed only to give the client its next handle.
-                (feed, Err(refusal)) if feed.is_open() && matches!(self.progress, Progress::Within(_)) => {
+                (feed, Err(refusal))
+                    if feed.is_open()
+                        && (feed.is_hopeless() || matches!(self.progress, Progress::Within(_))) =>
+                {
                     let reason = if let Refusal::Refetch(reason) = refusal { reason } else { "unreadable" };
                     self.source = Source::Admission(self.admission(Received::Unfinishable(reason)));
                 }

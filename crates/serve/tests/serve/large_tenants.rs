@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use sv_engine::LATEST;
 use sv_model::Position;
 use sv_query::{Difference, Grouping, Shape};
-use sv_serve::{Config, Feed, Operation, Relation, Serve, Subscription};
+use sv_serve::{Channel, Config, Feed, Operation, Refusal, Relation, Serve, Subscription, Update};
 
+use crate::channels::{checkpoint, synced, tasks};
 use crate::narrowed::{changes_through, open, screen};
 use crate::stories::{MEMBERS, TASKS, TEAM_PROJECTS, kestrel, pass_time, put, visible_to};
 use crate::world::{World, shape, values};
@@ -167,10 +169,10 @@ async fn a_window_that_a_grant_fills_exactly_knows_that_more_rows_follow() {
 #[tokio::test(start_paused = true)]
 async fn a_query_of_one_group_is_derived_however_many_its_user_may_see() {
     let (world, serve) = three_teams().await;
-    world.commit((6..5000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
-    world.commit([put(TASKS, -1, 4321, 1), put(TASKS, -2, 5001, 1)]);
+    world.commit((6..20_000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    world.commit([put(TASKS, -1, 4321, 1), put(TASKS, -2, 20_001, 1)]);
     pass_time(&world, 1).await;
-    let (ids, mut feed) = open(&screen(&serve, 1, "project IN (4321, 5001)").await).await;
+    let (ids, mut feed) = open(&screen(&serve, 1, "project IN (4321, 20001)").await).await;
     assert!(ids.is_empty());
     let end = world.commit([join(1, 1)]);
     assert_eq!(changes_through(&mut feed, end).await.unwrap(), [(Operation::Insert, -1)]);
@@ -220,4 +222,56 @@ async fn a_window_over_many_groups_seldom_reads_and_has_its_first_rows_after_eve
         reading_commits += usize::from(take_reads(&world) > 0);
     }
     assert!(reading_commits < 30, "{reading_commits}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_over_thousands_of_groups_is_derived() {
+    let (world, serve) = three_teams().await;
+    world.commit((6..6000).map(|project| put(TEAM_PROJECTS, project, 9, project)).chain([join(1, 9)]));
+    world.commit((6..6000).map(|project| put(TASKS, -project, project, 1)));
+    pass_time(&world, 1).await;
+    assert_eq!(open(&screen(&serve, 1, "id < 0 ORDER BY id LIMIT 2").await).await.0, [-5999, -5998]);
+    assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_filter_that_is_tested_as_rows_are_read_sees_none_that_its_shape_hides() {
+    let (world, _) = three_teams().await;
+    let serve = world.serve(Config::default()).await;
+    world.commit([join(0, 0)]);
+    let filter = format!("(assignee < 2 OR id = 18) AND {} NARROWED BY id BETWEEN 12 AND 36", visible_to(0));
+    let subscription = serve.subscribe(&shape("tasks", &filter)).await.unwrap();
+    assert_eq!(BTreeSet::from_iter(open(&subscription).await.0), [18, 25, 30, 31, 36].into());
+    assert_eq!(serve.status().subscriptions, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_that_cannot_get_through_a_hot_rows_versions_refetches_and_one_that_can_gets_them_all() {
+    for (page_time, refetches) in [(Duration::from_secs(1), true), (Duration::ZERO, false)] {
+        let (world, serve) = three_teams().await;
+        world.commit([join(0, 0)]);
+        let filter = format!("{} NARROWED BY id < 7", visible_to(0));
+        let mut channel = Channel::open(&serve).unwrap();
+        channel.resume(0, tasks(&serve, &filter), synced(&serve, &filter).await);
+        checkpoint(&mut channel).await;
+        let end = world.commit_each((0..20_000).map(|version| put(TASKS, 0, 0, 10 + version)));
+        pass_time(&world, 120).await;
+        world.0.lock().resume_delay = page_time;
+        let ticks = tokio::spawn(async move { pass_time(&world, 3600).await });
+        let mut versions = 0;
+        let ending = loop {
+            match channel.next().await.unwrap() {
+                Update::Ended(_, rejection) => break Some(rejection.refusal),
+                Update::Changes(changes, checkpoint) => {
+                    versions += changes.iter().map(|it| it.events().len()).sum::<usize>();
+                    if checkpoint.is_some_and(|it| it.position >= end) {
+                        break None;
+                    }
+                }
+            }
+        };
+        assert_eq!(ending, refetches.then_some(Refusal::Refetch("too_far_behind")));
+        assert_eq!(versions == 20_000, !refetches, "{versions}");
+        ticks.abort();
+    }
 }

@@ -89,7 +89,6 @@ impl World {
     }
 
     /// Commits each write by itself, and sends them all in one batch.
-    #[allow(dead_code, reason = "only a benchmark uses it")]
     pub fn commit_each(&self, writes: impl IntoIterator<Item = Write>) -> Position {
         self.0.lock().publish(|database| {
             let batches = writes.into_iter().flat_map(|write| database.commit([write], usize::MAX));

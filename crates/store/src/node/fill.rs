@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use sv_model::{Group, Mark};
+use sv_model::{Group, Mark, Row};
 use sv_ports::{FillPart, FillRequest, Outage, Priority, StoreError, Turns};
 use tokio::time::timeout;
 
@@ -23,6 +23,8 @@ use crate::replica::Intake;
 pub const SOURCE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How many requests one fill may have at the source, if it needs several.
 const REQUESTS_AT_ONCE: usize = 4;
+const FEW_ROWS_BYTES: usize = 64 << 10;
+const FEW_ROWS_WAIT: Duration = Duration::from_millis(50);
 
 pub async fn run(session: &Arc<StoreSession>) -> Infallible {
     // Groups that wait for a turn are filled together, whatever their sizes. Only the ingester can tell those apart, so first
@@ -111,24 +113,31 @@ async fn fill_from_source(
     };
     let silent = |_| Outage::Source("the database did not answer".into());
     let mut parts = timeout(SOURCE_TIMEOUT, session.context.ingest.fill(request)).await.map_err(silent)??;
-    // A few rows wait for the end, so that they take no trip of their own to another thread.
-    let mut few = Vec::new();
-    while let Some(part) = timeout(SOURCE_TIMEOUT, parts.next()).await.map_err(silent)? {
-        let part = part?;
+    // A few first rows wait briefly for the end, so that they take no trip of their own to another thread.
+    let (mut few, mut is_first) = (Vec::new(), true);
+    loop {
+        let next =
+            match timeout(if few.is_empty() { SOURCE_TIMEOUT } else { FEW_ROWS_WAIT }, parts.next()).await {
+                Err(elapsed) if few.is_empty() => return Err(silent(elapsed).into()),
+                next => next.unwrap_or(Some(Ok(FillPart::Rows(Vec::new())))),
+            };
+        if !few.is_empty() && !matches!(next, Some(Ok(FillPart::End { .. }))) {
+            intake = session.take_rows(intake, std::mem::take(&mut few)).await?;
+        }
+        let Some(part) = next.transpose()? else { break };
         session.fills.note_answer(intake.arrangement.table, None);
+        let are_few =
+            |rows: &[Row]| rows.iter().map(|row| row.encoded().len()).sum::<usize>() < FEW_ROWS_BYTES;
         match part {
-            FillPart::Rows(mut rows) => {
-                few.append(&mut rows);
-                if few.iter().map(|row| row.encoded().len()).sum::<usize>()
-                    > session.context.config.chunk_bytes / 16
-                {
-                    intake = session.take_rows(intake, std::mem::take(&mut few)).await?;
-                }
-            }
+            FillPart::Rows(rows) if std::mem::take(&mut is_first) && are_few(&rows) => few = rows,
+            FillPart::Rows(rows) => intake = session.take_rows(intake, rows).await?,
             FillPart::End { visible_through, watermark } => {
                 drop(parts);
-                session.wait_for(Mark::whole(watermark), SOURCE_TIMEOUT).await?;
-                session.replica.check_source_history(history)?;
+                let is_reached = session.wait_for(Mark::whole(watermark), SOURCE_TIMEOUT).await;
+                if let Err(error) = is_reached.and_then(|()| session.replica.check_source_history(history)) {
+                    // The rows are charged as they are taken.
+                    return session.take_rows(intake, few).await.and(Err(error));
+                }
                 return session.finish_intake_with(intake, few, visible_through).await;
             }
         }

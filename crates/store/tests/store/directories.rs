@@ -76,3 +76,25 @@ async fn a_directory_lacks_no_key_under_writes_odd_snapshots_truncation_and_rest
     }
     assert!(checked > 1000, "only {checked} directories were given");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_small_arrangement_is_filled_whole_after_many_single_fills_and_a_large_one_is_not() {
+    for (distinct, is_read_ahead) in [(100, true), (1_000_000, false)] {
+        let cluster = Cluster::on(&[Arc::new(MemoryDisk::default())], Config::default()).await;
+        cluster.database.commit(Default::default(), |catalog, _, _| {
+            let table = Arc::make_mut(catalog.tables.get_mut(&TABLES[0]).unwrap());
+            table.columns.iter_mut().for_each(|column| column.distinct = Some(distinct));
+        });
+        (0..100).for_each(|a| _ = cluster.database.put(2 * a..2 * a + 2, a));
+        for a in 0..16 {
+            assert_eq!(cluster.check_rows(0, &by_a(a..a + 1)).await, Ok(2));
+        }
+        sleep(Duration::from_secs(2)).await;
+        cluster.database.put(40..41, 21);
+        let earlier = cluster.source_reads();
+        for a in 16..110 {
+            cluster.check_rows(0, &by_a(a..a + 1)).await.unwrap();
+        }
+        assert_eq!(cluster.source_reads() - earlier, if is_read_ahead { 0 } else { 94 });
+    }
+}

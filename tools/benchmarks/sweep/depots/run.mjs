@@ -1,9 +1,10 @@
 // Times each kind of query of a freight firm's application, through the TypeScript client. The README says how to run it.
+import { spawn } from 'node:child_process';
 import crypto from 'node:crypto';
 import fs from 'node:fs';
-import { JWT_SECRET, Guarded, token } from '../../../tests/known-issues/common.mjs';
-import { Postgres, env, sleep, until } from '../../../tests/known-issues/lib.mjs';
-import { WebSocket, createClient } from '../../../tests/known-issues/related/support.mjs';
+import { JWT_SECRET, Guarded, token } from '../../../../tests/known-issues/common.mjs';
+import { Postgres, env, sleep, until } from '../../../../tests/known-issues/lib.mjs';
+import { WebSocket, createClient } from '../../../../tests/known-issues/related/support.mjs';
 
 const read = (name) => fs.readFileSync(new URL(name, import.meta.url), 'utf8');
 const SHAPES = read('shapes.toml');
@@ -64,13 +65,19 @@ async function cpuWhenIdle() {
     if (cpu() - before < 6000) return cpu();
   }
 }
+const reads = async () => Number(/^sharedview_source_reads_total (\d+)/m.exec((await node.get('/metrics')).text)?.[1] ?? 0);
 async function measure(unit, kind, count, work) {
-  const before = await cpuWhenIdle();
+  const file = `${env.PROFILES}/${unit}-${kind}.perf`.replace(/[ ']/g, '-');
+  const perf = env.PROFILES && spawn('perf', ['record', '-F', '1999', '-g', '-p', node.child.pid, '-o', file], { stdio: 'ignore' });
+  await sleep(perf ? 400 : 0);
+  const [earlier, before] = [await reads(), await cpuWhenIdle()];
   const began = performance.now();
   await work();
   const wait = (performance.now() - began) / count;
   const each = ((await cpuWhenIdle()) - before) / count;
-  console.log(`${unit.padStart(24)} ${kind} ${each.toFixed(0).padStart(9)} µs of CPU ${wait.toFixed(1).padStart(8)} ms`);
+  const read = (((await reads()) - earlier) / count).toFixed(2);
+  console.log(`${unit.padStart(24)} ${kind} ${each.toFixed(0).padStart(9)} µs of CPU ${wait.toFixed(1).padStart(8)} ms ${read} reads`);
+  if (perf) perf.kill('SIGINT');
 }
 
 const users = FIRMS.flatMap(({ id, kind, size, users }) =>
@@ -102,7 +109,7 @@ async function check(user) {
   }
 }
 
-for (const kind of ['small', 'large']) {
+for (const kind of env.KIND ? [env.KIND] : ['small', 'large']) {
   const all = users.filter((user) => user.kind === kind);
   const each = async (unit, some, queries) =>
     measure(unit, kind, some.length, async () => {
