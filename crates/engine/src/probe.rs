@@ -84,7 +84,7 @@ impl<'a> Reader<'a> {
     /// What whoever reads the subscription's rows at a position can test of its client's filter.
     pub fn narrowing_filter(self, position: Position, budget: &mut Budget) -> Option<Arc<Filter>> {
         let (memo, most) = (&mut Memo::default(), self.plan.tuning.groups_per_turn.get());
-        let values = &mut |select| self.at(position, memo).few_values(select, most).ok().flatten();
+        let values = &mut |select| self.at(position, memo).listing().few_values(select, most).ok().flatten();
         let filter = self.plan.outer().narrowing_filter_with(self.params, values);
         budget.charge(4 * memo.take_steps());
         filter.map(Arc::new)
@@ -266,8 +266,8 @@ impl<'a> Probe<'a> {
         })
     }
 
-    /// A subquery's values, and perhaps others, unless finding them would visit more than so many views and values.
-    fn few_values(&self, select: SelectId, most: usize) -> Result<Option<Vec<Key>>, EvalError> {
+    /// A subquery's values that have no NULL, some perhaps twice, unless finding them would visit more than so many views and values.
+    pub fn few_values(&self, select: SelectId, most: usize) -> Result<Option<Vec<Key>>, EvalError> {
         let (mut count, mut values) = (0, Vec::new());
         let mut is_too_many = |view: &View| {
             count += 1 + view.values.len();
@@ -280,7 +280,7 @@ impl<'a> Probe<'a> {
             values.push(value.clone());
             Ok(false)
         };
-        self.listing().any_key(Keys::Values(select), &mut add)?;
+        self.any_key(Keys::Values(select), &mut add)?;
         Ok(Some(values)
             .filter(|values| values.iter().map(|it| it.encoded().len()).sum::<usize>() <= 64 * most))
     }

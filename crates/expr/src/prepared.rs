@@ -19,6 +19,7 @@ const OPERATOR_STEPS: usize = 8;
 const LIKE_STEPS_PER_BYTE: usize = 8;
 /// No character that begins with a lesser byte has a lower case in ASCII, unless it is in ASCII itself.
 const BEYOND_LATIN_1: u8 = 0xc4;
+const MOST_PIECES: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Prepared {
@@ -35,6 +36,8 @@ pub(crate) enum Prepared {
     Member(Slot, KeyForm, usize),
     Compare(Slot, Ty, Comparison, Value<'static>),
     Like(Slot, Box<Pattern>),
+    /// A condition on an array or on jsonb, which is not true unless the column's text has one of these pieces.
+    Mentions(Slot, Vec<Finder<'static>>),
 }
 
 #[derive(Clone, Debug)]
@@ -51,9 +54,10 @@ pub(crate) struct Pattern {
 }
 
 impl Expr {
-    /// Whether it is a condition that takes a few steps for each byte of a row, and needs nothing but the row and the constants.
+    /// Whether it is a condition that takes a few steps for each byte of most rows, and needs nothing but the row and the constants.
     pub fn is_everyday(&self) -> bool {
         match (&self.op, &self.arguments[..]) {
+            _ if container(self).is_some() => true,
             (Op::And | Op::Or | Op::Not, operands) | (Op::Case, operands @ [_, _, _]) => {
                 operands.iter().all(Expr::is_everyday)
             }
@@ -84,14 +88,67 @@ fn searched(expr: &Expr) -> Option<(Slot, Option<Casing>)> {
     Some((slot, casing))
 }
 
+/// The array or jsonb column in which a condition looks for something, and that thing, unless it is a list.
+fn container(expr: &Expr) -> Option<(Slot, Option<&Expr>)> {
+    use Function::{Contains, JsonContains, JsonGet, JsonToText, Overlaps};
+    let (column, wanted) = match (&expr.op, &expr.arguments[..]) {
+        (Op::Call(Contains | Overlaps | JsonContains), [column, wanted])
+        | (Op::Quantified { comparison: Comparison::Equal, all: false, .. }, [wanted, column]) => {
+            (column, Some(Some(wanted).filter(|it| is_constant(it))?))
+        }
+        (Op::Member(Ty::Text, _), [Expr { op: Op::Call(JsonToText), arguments, .. }]) => {
+            let mut part = arguments.first()?;
+            while let (Op::Call(JsonGet), [whole, place]) = (&part.op, &part.arguments[..]) {
+                part = Some(whole).filter(|_| is_constant(place))?;
+            }
+            (part, None)
+        }
+        _ => return None,
+    };
+    let Op::Column { slot, ty, .. } = &column.op else { return None };
+    let is_verbatim =
+        |ty: &Ty| ty.is_integer() || matches!(ty, Ty::Text | Ty::Varchar | Ty::Uuid | Ty::Enum(_));
+    (*ty == Ty::Jsonb || ty.is_array() && is_verbatim(ty.element())).then_some((*slot, wanted))
+}
+
+/// Some texts, of which a container that satisfies the condition has at least one.
+fn pieces(op: &Op, wanted: Option<Value<'_>>, params: &Params) -> Option<Vec<Finder<'static>>> {
+    let text = |value: &Value<'_>| match value {
+        Value::Text(_) | Value::Int(_) => value.print(&Ty::Text).map(String::from),
+        _ => None,
+    };
+    let texts: Vec<String> = match (op, wanted) {
+        (Op::Member(_, list), _) => {
+            let keys = params.keys(*list).iter().take(MOST_PIECES + 1);
+            keys.map(|key| utf8(key.cells().next()??).ok().map(String::from)).collect::<Option<_>>()?
+        }
+        // Without escapes, every second piece between quotes is a string. The last is a value, if any is.
+        (Op::Call(Function::JsonContains), Some(Value::Text(json))) if !json.contains('\\') => {
+            vec![json.split('"').skip(1).step_by(2).last()?.into()]
+        }
+        (Op::Call(Function::Contains), Some(Value::Array(array))) => vec![text(array.items.first()?)?],
+        (Op::Call(Function::Overlaps), Some(Value::Array(array))) => {
+            array.items.iter().take(MOST_PIECES + 1).map(text).collect::<Option<_>>()?
+        }
+        (Op::Quantified { order, .. }, Some(value)) if order.is_bytewise() => vec![text(&value)?],
+        _ => return None,
+    };
+    // Postgres would print these with an escape.
+    let is_verbatim = |text: &String| !text.contains(|it: char| it.is_control() || it == '"' || it == '\\');
+    (texts.len() <= MOST_PIECES && texts.iter().all(is_verbatim))
+        .then(|| texts.iter().map(|text| Finder::new(text).into_owned()).collect())
+}
+
 impl Prepared {
+    /// Its value is true exactly if the condition's is.
     pub fn of(expr: &Expr, params: &Params) -> Prepared {
-        Prepared::attempt(expr, params).unwrap_or(Prepared::Other)
+        Prepared::attempt(expr, params, true).unwrap_or(Prepared::Other)
     }
 
-    fn attempt(expr: &Expr, params: &Params) -> Option<Prepared> {
-        let (of, (row, allowance)) =
-            (|it| Prepared::of(it, params), (Row::default(), Allowance::unlimited()));
+    /// If it `is_positive`, false may stand for NULL.
+    fn attempt(expr: &Expr, params: &Params, is_positive: bool) -> Option<Prepared> {
+        let part = |it, is_positive| Prepared::attempt(it, params, is_positive).unwrap_or(Prepared::Other);
+        let (of, (row, allowance)) = (|it| part(it, is_positive), (Row::default(), Allowance::unlimited()));
         let views = NoSubqueries(&drop);
         let evaluator =
             Evaluator { row: &row, subscription: Some((params, &views)), memo: None, allowance: &allowance };
@@ -100,12 +157,15 @@ impl Prepared {
             (Op::And | Op::Or, operands) => {
                 Prepared::Junction(expr.op == Op::Or, operands.iter().map(of).collect())
             }
-            (Op::Not, [operand]) => Prepared::Not(of(operand).into()),
+            (Op::Not, [operand]) => Prepared::Not(part(operand, false).into()),
             (Op::Case, [condition, then, otherwise]) => {
                 Prepared::Choice([condition, then, otherwise].map(of).into())
             }
             _ if expr.is_everyday() && !expr.has(&|op| matches!(op, Op::Column { .. })) => {
                 Prepared::Known(evaluator.value(expr).ok()?.truth())
+            }
+            _ if let Some((slot, wanted)) = container(expr).filter(|_| is_positive) => {
+                Prepared::Mentions(slot, pieces(&expr.op, wanted.and_then(constant), params)?)
             }
             (Op::Column { slot, ty: Ty::Bool, .. }, _) => Prepared::IsTrue(*slot),
             (Op::IsNull, [Expr { op: Op::Column { slot, .. }, .. }]) => Prepared::IsNull(*slot),
@@ -156,6 +216,14 @@ impl Prepared {
             Prepared::Compare(slot, ty, comparison, other) => {
                 let Some(text) = cell(slot).inspect(|text| *steps += text.len() / 4) else { return Ok(None) };
                 Some(comparison.accepts(Value::read(ty, utf8(text)?)?.compare(other)))
+            }
+            Prepared::Mentions(slot, pieces) => {
+                let Some(text) = cell(slot) else { return Ok(None) };
+                *steps += pieces.len() * (OPERATOR_STEPS + text.len() / 8);
+                if pieces.iter().any(|piece| piece.find(text).is_some()) {
+                    return Err(UNDECIDED);
+                }
+                Some(false)
             }
             Prepared::Like(slot, pattern) => {
                 cell(slot).map(|text| pattern.matches(text, steps)).transpose()?

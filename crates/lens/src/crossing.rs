@@ -87,7 +87,7 @@ impl Lens {
     async fn sides<S: Source>(&self, source: &S, at: Position) -> Result<([Reach; 2], Vec<Group>), S::Error> {
         let (mut before, mut after) = (self.reach(source, at.before()).await?, self.reach(source, at).await?);
         let mut common = Vec::new();
-        if before.has_whole_groups && after.has_whole_groups {
+        if before.has_whole_groups && after.has_whole_groups && before.permission == after.permission {
             common.extend(before.groups.extract_if(.., |group| after.groups.binary_search(group).is_ok()));
             after.groups.retain(|group| common.binary_search(group).is_err());
         }

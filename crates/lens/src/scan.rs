@@ -1,9 +1,10 @@
 //! Reads the rows that pass a lens's filter at a position, one page of the store at a time.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use sv_model::{Cursor, Edge, Group, OrderedRange, Position, Row, Want, planted};
-use sv_query::{Filter, Keys, Plan};
+use sv_query::{Filter, Keys, Params, Plan};
 
 use crate::fit::{Home, Lens, only_index};
 use crate::source::{GivesUp, Source};
@@ -21,7 +22,9 @@ pub struct Reach {
     pub(crate) at: Position,
     /// Whether the scope's views must be asked about each row.
     needs_views: bool,
-    /// Whether each row is in one group, and is in the result or not whoever reaches that group, and whenever.
+    /// What the scope asks of a row besides its group, if the row alone can answer that. It is `None` if its plan asks nothing.
+    pub permission: Option<Arc<Filter>>,
+    /// Whether each row is in one group, and is in the result or not whenever, for all who reach it with this permission.
     pub(crate) has_whole_groups: bool,
     /// It comes with whether a row that passes it needs no other test.
     filter: Option<(Arc<Filter>, bool)>,
@@ -32,7 +35,7 @@ pub struct Reach {
 impl Reach {
     /// The same for some of its groups.
     pub fn of(&self, groups: Vec<Group>) -> Reach {
-        Reach { groups, filter: self.filter.clone(), ..*self }
+        Reach { groups, filter: self.filter.clone(), permission: self.permission.clone(), ..*self }
     }
 
     fn filter(&self) -> Option<Arc<Filter>> {
@@ -44,13 +47,19 @@ impl Lens {
     pub(crate) async fn reach<S: Source>(&self, source: &S, at: Position) -> Result<Reach, S::Error> {
         let (own, theirs) = (only_index(&self.plan), only_index(&self.scope));
         let has_same_index = own.is_some() && own == theirs;
-        let filter = self.plan.narrowing_filter_in(&self.scope, &self.params);
+        let (permission, is_permission_known) = self.permission(source, at).await?;
+        let (wanted, is_whole) = self.plan.everyday_narrowing(&self.params);
+        let has_list = wanted.as_ref().is_some_and(|it| it.lists().next().is_some());
+        let filter = match &permission {
+            Some(permission) => permission.then(wanted),
+            None => wanted.filter(|_| is_permission_known),
+        };
         let groups = match self.listed_groups().filter(|_| self.home != Home::AsInScope) {
+            _ if permission.as_ref().is_some_and(|it| it.truth() == Some(false)) => Vec::new(),
             Some(listed) if has_same_index => source.groups_among(at, listed).await?,
             // A list that only restricts a subquery's values may name groups which the client has no right to have read.
             Some(groups) if matches!(self.plan.outer().paths[0].keys, Keys::Constant(_)) => {
-                let is_sieved =
-                    theirs.is_some() && filter.as_ref().is_some_and(|it| it.0.lists().next().is_some());
+                let is_sieved = theirs.is_some() && is_permission_known && has_list;
                 let searched = match self.scope.expected_group_rows().filter(|_| is_sieved) {
                     Some(rows) => source.groups(at, (SEARCHED_ROWS / rows.max(1)) as usize).await?,
                     None => None,
@@ -62,6 +71,7 @@ impl Lens {
                         groups,
                         at,
                         needs_views: true,
+                        permission: None,
                         has_whole_groups: false,
                         filter,
                         is_in_order: true,
@@ -71,18 +81,33 @@ impl Lens {
             }
             _ => source.groups(at, usize::MAX).await?.ok_or(GivesUp::TooManyGroups)?,
         };
-        let is_local = self.scope.outer().keyed || self.scope.asks_only_for_keys(Plan::OUTER);
+        let is_local =
+            is_permission_known || self.scope.outer().keyed || self.scope.asks_only_for_keys(Plan::OUTER);
         let needs_views = self.home == Home::AsInScope || !is_local;
-        let (has_whole_groups, is_in_order) =
-            (!needs_views && theirs.is_some(), has_same_index || self.home != Home::OwnKey);
         Ok(Reach {
             groups,
             at,
             needs_views,
-            has_whole_groups,
-            filter: filter.map(|(it, is_whole)| (it.into(), is_whole)),
-            is_in_order,
+            permission: permission.map(Arc::new),
+            has_whole_groups: !needs_views && theirs.is_some(),
+            filter: filter.map(|it| (it.into(), is_whole)),
+            is_in_order: has_same_index || self.home != Home::OwnKey,
         })
+    }
+
+    /// [`Reach::permission`], and whether there is nothing else to ask of a row.
+    async fn permission<S: Source>(
+        &self,
+        source: &S,
+        at: Position,
+    ) -> Result<(Option<Filter>, bool), S::Error> {
+        let permission = match self.scope.outer().keyed {
+            _ if self.scope.admits_whole_groups() => return Ok((None, true)),
+            true => self.scope.permission(&Params::new(Vec::new()), &mut |_| None),
+            false => source.permission(at).await?,
+        };
+        let is_known = permission.is_some();
+        Ok((permission, is_known))
     }
 
     /// The rows that the scope admits and the client's filter passes, each with the index of its group. It stops at `most`.
@@ -111,6 +136,15 @@ impl Lens {
             let is_wanted = match reach.needs_views {
                 _ if let Some(verdict) = verdict.filter(|_| !planted!("lens-skips-scopes-filter")) => verdict,
                 true => self.passes(&row, &mut work)?,
+                false
+                    if let Some(permission) =
+                        reach.permission.as_ref().filter(|_| !planted!("lens-skips-scopes-filter")) =>
+                {
+                    let taken = Cell::new(0);
+                    let is_admitted = permission.passes(&row, &|more| taken.update(|all| all + more));
+                    steps += taken.get();
+                    is_admitted.map_err(GivesUp::from)? && self.passes(&row, &mut work)?
+                }
                 false if self.scope.outer().keyed || planted!("lens-skips-scopes-filter") => {
                     self.scope.outer().admits(&row) && self.passes(&row, &mut work)?
                 }

@@ -73,6 +73,9 @@ pub trait Source: Sync {
         groups: Vec<Group>,
     ) -> impl Future<Output = Result<Vec<Group>, Self::Error>> + Send;
 
+    /// [`sv_engine::Engine::permission_at`].
+    fn permission(&self, at: Position) -> impl Future<Output = Result<Option<Filter>, Self::Error>> + Send;
+
     /// [`sv_engine::Engine::admits`], for all of the rows.
     fn admits(
         &self,

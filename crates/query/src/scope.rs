@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use sv_expr::{Expr, Filter, NoSubqueries, Op};
-use sv_model::{Row, Slot};
+use sv_model::{Key, Row, Slot};
 
 use crate::narrowing::{among, conjuncts, simplest};
 use crate::{Charge, EvalError, Keys, Params, Plan, Select, SelectId, Shape, estimates};
@@ -80,26 +80,67 @@ impl Plan {
         among(conjuncts(&self.outer().varying)).into_iter().flat_map(|filter| filter.lists(params))
     }
 
-    /// [`Select::narrowing_filter`] for a read of the scope's groups, in place of its own. It comes with whether a row of those
-    /// groups is in the result if it passes.
+    /// What whoever reads the scope's groups can test of the client's filter, on the rows that the shape admits. It comes with
+    /// whether that is all of it.
+    pub fn everyday_narrowing(&self, params: &Params) -> (Option<Filter>, bool) {
+        let (wanted, is_whole) = self.outer().simplest_narrowing(params);
+        (Filter::of(wanted, &self.outer().reads, params), is_whole)
+    }
+
+    /// A scope's filter at one position, for the rows of the groups that it reaches there. A subquery that names those groups is
+    /// true of them all, and any other is replaced by the list of its `values`. So the result needs nothing but a row.
     ///
-    /// If the shape hides some of those rows, its own conditions come first, and the client's are inside a `CASE`. So they are
-    /// neither tested on a hidden row nor looked up in an index, and the time of the read does not depend on what such a row holds.
-    pub fn narrowing_filter_in(&self, scope: &Plan, params: &Params) -> Option<(Filter, bool)> {
-        let (own, (wanted, is_whole)) = (self.outer(), self.outer().simplest_narrowing(params));
-        if scope.admits_whole_groups() {
-            return Filter::of(wanted, &own.reads, params).zip(Some(is_whole));
-        }
-        let (permitted, is_exact) = match scope.outer().keyed {
-            true => simplest(conjuncts(&scope.outer().fixed).iter(), params),
-            false if scope.asks_only_for_keys(Plan::OUTER) => {
-                let all = conjuncts(&own.fixed).iter().chain(conjuncts(&own.varying));
-                simplest(all.filter(|it| !matches!(it.op, Op::In { .. } | Op::Narrowing)), params)
+    /// It is `None` if a subquery has too many values, or a condition is not [everyday](Expr::is_everyday). A plan that is
+    /// [keyed](Select::keyed) uses neither the constants nor the values.
+    pub fn permission(
+        &self,
+        params: &Params,
+        values: &mut dyn FnMut(SelectId) -> Option<Vec<Key>>,
+    ) -> Option<Filter> {
+        let (outer, mut lists) =
+            (self.outer(), Vec::from_iter(params.all().iter().map(|keys| keys.to_vec())));
+        let is_proved = |condition: &&Expr| match (&outer.paths[..], &condition.op) {
+            _ if outer.keyed => true,
+            ([path], _) if path.index.by.is_multivalued() => false,
+            ([path], Op::In { select, .. }) => path.keys == Keys::Values(*select),
+            ([path], Op::Member(_, list)) => {
+                matches!(path.keys, Keys::Constant(own) if params.keys(own) == params.keys(*list))
+                    && path.index.by.0 == condition.arguments[0].key_column().as_slice()
             }
-            false => return None,
+            _ => false,
         };
-        let choice = Expr::new(Op::Case, [Expr::all(permitted), Expr::all(wanted), Expr::boolean(false)]);
-        is_exact.then(|| Filter::of([choice], &own.reads, params))?.zip(Some(is_whole))
+        let all = conjuncts(&outer.fixed)
+            .iter()
+            .chain(conjuncts(&outer.varying).iter().filter(|it| !is_proved(it)));
+        let conditions = all.map(|it| self.with_lists(it, &mut lists, values)).collect::<Option<Vec<_>>>()?;
+        let params = Params::new(lists);
+        let (conditions, are_all) = simplest(conditions.iter(), &params);
+        are_all.then(|| Filter::exactly(Expr::all(conditions), &outer.reads, &params))
+    }
+
+    fn with_lists(
+        &self,
+        expr: &Expr,
+        lists: &mut Vec<Vec<Key>>,
+        values: &mut dyn FnMut(SelectId) -> Option<Vec<Key>>,
+    ) -> Option<Expr> {
+        let Op::In { select, types, .. } = &expr.op else {
+            let arguments = expr.arguments.iter().map(|it| self.with_lists(it, lists, values));
+            return Some(Expr::new(expr.op.clone(), arguments.collect::<Option<Vec<_>>>()?));
+        };
+        let Select { term, needs_two_rows, .. } = &self.selects[*select];
+        let term = term.as_ref().filter(|term| term.ignores_nulls() && !needs_two_rows)?;
+        match &expr.arguments[..] {
+            [] => Some(Expr::boolean(!values(*select)?.is_empty())),
+            [column] if column.key_column().is_some() => {
+                lists.push(values(*select)?);
+                let member = Expr::new(Op::Member(types[0].clone(), lists.len() - 1), [column.clone()]);
+                // An `EXISTS` is false of a NULL, which makes a difference under `NOT`.
+                let is_known = Expr::new(Op::IsNull, [column.clone()]).negated();
+                Some(if term.positive { member } else { Expr::new(Op::And, [is_known, member]) })
+            }
+            _ => None,
+        }
     }
 
     /// Whether each of a select's rows is in one group, and its only subquery is the one that names the groups. That subquery

@@ -10,7 +10,11 @@ use crate::merge::Merge;
 use crate::sieve::{STEPS_PER_UNIT, Sieve};
 use crate::sorted::Place;
 use crate::steps::Steps;
-use crate::view::{MOST_AT_ONCE, Question, View};
+use crate::view::{MOST_AT_ONCE, Question, Rarity, View};
+
+/// An ordered read takes its filter for rare once it has done this much work for each group, and a unit for so many of their rows.
+const WORK_PER_GROUP: usize = 512;
+const ROWS_PER_WORK: usize = 8;
 
 /// A page that is being filled.
 struct Filling<'a> {
@@ -106,31 +110,41 @@ pub(crate) async fn answer(
     steps: &mut Steps<'_>,
 ) -> Option<Page> {
     let read = question.read;
-    let mut filling = Filling { read, groups, first, page: Page::default(), bytes: 0 };
-    if let Want::Changes { after, through } = read.want {
-        return changes(question, filling, (after, through), steps).await;
-    }
-    let mut views = Vec::with_capacity(groups.len());
-    for cached in groups {
-        views.push(question.view(cached, steps).await?);
-        steps.spend(4).await;
-    }
-    // It does not note which groups lose rows, so none that has any may be taken for empty.
-    if read.filter.is_some() {
-        filling.page.filtered_out =
-            (first..).zip(&views).filter(|it| !it.1.is_empty()).map(|it| it.0).collect();
-    }
-    let scan = Scan {
-        views: &views,
-        first,
-        sieve: &question.sieve,
-        merge: Merge::default(),
-        end: None,
-        filter_steps: 0,
-    };
-    match &read.want {
-        Want::Ordered { at, range } => ordered(filling, scan, (*at, range), steps).await,
-        want => Some(rows(filling, scan, want.span().0, steps).await),
+    let mut rarity = if question.sieve.is_empty() { Rarity::Common } else { Rarity::Unknown };
+    loop {
+        let mut filling = Filling { read, groups, first, page: Page::default(), bytes: 0 };
+        if let Want::Changes { after, through } = read.want {
+            return changes(question, filling, (after, through), steps).await;
+        }
+        let mut views = Vec::with_capacity(groups.len());
+        for cached in groups {
+            views.push(question.view(cached, rarity, steps).await?);
+            steps.spend(4).await;
+        }
+        // It does not note which groups lose rows, so none that has any may be taken for empty.
+        if read.filter.is_some() {
+            filling.page.filtered_out =
+                (first..).zip(&views).filter(|it| !it.1.is_empty()).map(|it| it.0).collect();
+        }
+        let scan = Scan {
+            views: &views,
+            first,
+            sieve: &question.sieve,
+            merge: Merge::default(),
+            end: None,
+            filter_steps: 0,
+        };
+        let Want::Ordered { at, range } = &read.want else {
+            return Some(rows(filling, scan, read.want.span().0, steps).await);
+        };
+        let most_work = match rarity {
+            Rarity::Unknown => views.iter().map(|view| WORK_PER_GROUP + view.len() / ROWS_PER_WORK).sum(),
+            _ => usize::MAX,
+        };
+        match ordered(filling, scan, (*at, range), most_work, steps).await? {
+            Some(page) => return Some(page),
+            None => rarity = Rarity::Rare,
+        }
     }
 }
 
@@ -157,12 +171,15 @@ async fn rows(mut filling: Filling<'_>, mut scan: Scan<'_>, at: Position, steps:
     filling.page
 }
 
+/// The page is `None` if it has not been filled within so much work.
 async fn ordered(
     mut filling: Filling<'_>,
     mut scan: Scan<'_>,
     (at, range): (Position, &OrderedRange),
+    most_work: usize,
     steps: &mut Steps<'_>,
-) -> Option<Page> {
+) -> Option<Option<Page>> {
+    let deadline = steps.work.saturating_add(most_work).saturating_add(range.rows.saturating_mul(8));
     let keys = range.keys().ok()?;
     let from =
         Some(Place::of_sort_key(keys.start)?).filter(|_| range.from.columns > 0 || range.from.is_after);
@@ -180,11 +197,12 @@ async fn ordered(
                         .last_cursor()
                         .is_some_and(|last| last.primary_key != filling.primary_key(group, &row)) =>
             {
-                return Some(filling.with_more());
+                return Some(Some(filling.with_more()));
             }
             Found::Row(group, row) => filling.push(item(at, group, row)),
+            Found::Later if steps.work > deadline => return Some(None),
             Found::Later => steps.rest().await,
-            Found::Nothing => return Some(filling.page),
+            Found::Nothing => return Some(Some(filling.page)),
         }
     }
 }

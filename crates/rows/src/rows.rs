@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use sv_expr::Filter;
 use sv_model::{Cell, Order, Row, Slot, planted};
 use tokio::time::Instant;
 
@@ -33,7 +34,18 @@ impl Base {
 pub(crate) fn hash(cell: Cell<'_>) -> u8 {
     let text = cell.unwrap_or_default();
     let ends = text.iter().take(16).chain(text.iter().skip(16).rev().take(16));
-    ends.fold(text.len() as u8, |hash, byte| hash.wrapping_mul(31).wrapping_add(*byte))
+    ends.fold(text.len() as u8, |hash, byte| hash.wrapping_mul(31).wrapping_add(*byte)).max(1)
+}
+
+/// The column whose cells are hashed, and the condition without which a row is hidden from those who read by these hashes.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Hashed(pub Slot, pub Option<Arc<Filter>>);
+
+impl Hashed {
+    /// A hidden row has a hash that no cell has. So the time of a read does not depend on what it holds.
+    pub fn of(&self, row: &Row) -> u8 {
+        if self.1.as_ref().is_some_and(|it| it.rejects(row, &drop)) { 0 } else { hash(row.cell(self.0)) }
+    }
 }
 
 #[derive(Clone)]
@@ -42,14 +54,14 @@ pub(crate) enum Index {
     /// Some row has had no place in this order. It is remembered, so that each read does not sort the group to find that out.
     Unsortable(Arc<By>),
     /// The [hash] of each row's cell in one column, by the row's number.
-    Hashes(Slot, Arc<Vec<u8>>),
+    Hashes(Hashed, Arc<Vec<u8>>),
 }
 
 /// Names an index.
 #[derive(Clone, Copy)]
 pub(crate) enum Need<'a> {
     Order(&'a Order),
-    Hashes(Slot),
+    Hashes(&'a Hashed),
 }
 
 impl Index {
@@ -58,7 +70,7 @@ impl Index {
         match (self, need) {
             (Index::Order(sorted), Need::Order(wanted)) => is(&sorted.by, wanted),
             (Index::Unsortable(by), Need::Order(wanted)) => is(by, wanted),
-            (Index::Hashes(slot, _), Need::Hashes(wanted)) => *slot == wanted,
+            (Index::Hashes(hashed, _), Need::Hashes(wanted)) => hashed == wanted,
             _ => false,
         }
     }
@@ -67,7 +79,12 @@ impl Index {
         match self {
             Index::Order(sorted) => ARC_BYTES + size_of::<Sorted>() + sorted.by.bytes() + sorted.heap_bytes(),
             Index::Unsortable(by) => by.bytes(),
-            Index::Hashes(_, hashes) => ARC_BYTES + size_of::<Vec<u8>>() + hashes.capacity(),
+            Index::Hashes(Hashed(_, condition), hashes) => {
+                ARC_BYTES
+                    + size_of::<Vec<u8>>()
+                    + hashes.capacity()
+                    + condition.as_deref().map_or(0, Filter::bytes)
+            }
         }
     }
 }
@@ -132,7 +149,7 @@ impl Rows {
                         *index = Index::Unsortable(sorted.by.clone());
                     }
                 }
-                Index::Hashes(slot, hashes) if let Some(hash) = new.map(|new| hash(new.cell(*slot))) => {
+                Index::Hashes(hashed, hashes) if let Some(hash) = new.map(|new| hashed.of(new)) => {
                     match hashes.get(id as usize) {
                         Some(known) if *known == hash || planted!("cached-hash-goes-stale") => {}
                         Some(_) => Arc::make_mut(hashes)[id as usize] = hash,

@@ -1,10 +1,12 @@
 //! Applies a read's filter, with as few looks at rows as it can.
 
+use std::sync::Arc;
+
 use smallvec::SmallVec;
 use sv_expr::Filter;
 use sv_model::{Key, Row, Slot, Table, TableId};
 
-use crate::rows::hash;
+use crate::rows::{Hashed, hash};
 use crate::sorted::Place;
 
 /// Once a read's filter has taken this many steps, it rejects no more rows. Its reader shares the time among users.
@@ -19,24 +21,25 @@ const ROWS_PER_SEARCH: usize = 64;
 const FEW_KEYS: usize = 128;
 const TESTS_PER_SEARCH: usize = 4;
 
+type Lists = SmallVec<[(Hashed, Box<[bool; 256]>); MOST_LISTS]>;
+
 #[derive(Default)]
 pub(crate) struct Sieve<'a> {
     filter: Option<&'a Filter>,
     /// Some columns, each with the hashes that a row can have there and pass.
-    pub lists: SmallVec<[(Slot, Box<[bool; 256]>); MOST_LISTS]>,
+    pub lists: Lists,
     /// The only primary keys that a row of this table can have and pass.
     keys: Option<(TableId, Vec<Place>)>,
 }
 
 impl<'a> Sieve<'a> {
     pub fn new(filter: &'a Filter, table: &Table) -> Sieve<'a> {
-        let lists = filter.lists().take(MOST_LISTS).map(|(slot, texts)| {
-            let mut hashes = Box::new([false; 256]);
-            texts.for_each(|text| hashes[usize::from(hash(Some(text)))] = true);
-            (slot, hashes)
-        });
+        let lists = match filter.lists_behind() {
+            Some((condition, lists)) => hashes_of(lists, Some(Arc::new(condition))),
+            None => hashes_of(filter.lists(), None),
+        };
         let keys = primary_keys(filter, table).map(|keys| (table.id, keys));
-        Sieve { filter: Some(filter), lists: lists.collect(), keys }
+        Sieve { filter: Some(filter), lists, keys }
     }
 
     /// The primary keys to look for, if that is the quicker way to read a group of so many rows.
@@ -62,6 +65,18 @@ impl<'a> Sieve<'a> {
         let (filter, steps) = (self.filter.filter(|_| *steps < MOST_STEPS), std::cell::Cell::from_mut(steps));
         filter.is_none_or(|filter| !filter.rejects(row, &|more| steps.update(|steps| steps + more)))
     }
+}
+
+fn hashes_of<'a>(
+    lists: impl Iterator<Item = (Slot, impl Iterator<Item = &'a [u8]>)>,
+    condition: Option<Arc<Filter>>,
+) -> Lists {
+    let lists = lists.take(MOST_LISTS).map(|(slot, texts)| {
+        let mut hashes = Box::new([false; 256]);
+        texts.for_each(|text| hashes[usize::from(hash(Some(text)))] = true);
+        (Hashed(slot, condition.clone()), hashes)
+    });
+    lists.collect()
 }
 
 /// It is `None` unless the filter lists the values of every column of the key, and they make few keys.

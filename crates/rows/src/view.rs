@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::group::{Cached, Logged, MOST_PENDING};
 use crate::memory::{Demand, Memory};
 use crate::merge::{List, Merge, sort};
-use crate::rows::{Base, Index, Need, Rows, hash};
+use crate::rows::{Base, Index, Need, Rows};
 use crate::sieve::{MOST_LISTS, STEPS_PER_UNIT, Sieve};
 use crate::slab::{RowId, Slab};
 use crate::sorted::{By, Entry, LEAF_ROWS, Place, Sorted};
@@ -29,6 +29,17 @@ pub(crate) const WORK_UNDER_LOCK: usize = 1024;
 const STEPS_AT_ONCE: usize = 1 << 16;
 /// Sorting so many rows for one read is cheaper than keeping an order for them.
 const FEW_ROWS: usize = 32;
+/// A filter that has [proved rare](Rarity::Rare) is expected to pass fewer than this many times the rows that are wanted.
+const RARE_PAGES: usize = 32;
+
+/// How many rows the filter of an ordered read passes. Rows are tested several times faster as they lie in memory than in an
+/// order, but then they must all be tested.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Rarity {
+    Common,
+    Unknown,
+    Rare,
+}
 
 /// What one read asks of each of its groups.
 pub(crate) struct Question<'a> {
@@ -86,18 +97,17 @@ impl Question<'_> {
     }
 
     /// It is `None` if the store must be asked.
-    pub async fn view(&self, cached: &Cached, steps: &mut Steps<'_>) -> Option<View> {
-        let mut may_be_rare = !self.sieve.is_empty();
+    pub async fn view(&self, cached: &Cached, mut rarity: Rarity, steps: &mut Steps<'_>) -> Option<View> {
         let (mut view, changes, are_undone) = loop {
-            match self.look(cached, may_be_rare)? {
+            match self.look(cached, rarity)? {
                 Next::Read(view, changes, are_undone) => break (view, changes, are_undone),
                 Next::Sift(mut view, changes, are_undone) => {
-                    if let Some(few) = self.few_rows(&view, steps).await {
+                    if let Some(few) = self.few_rows(&view, rarity, steps).await {
                         let sorted = sort(self.by(cached), &view.base.slab, few.into_iter(), steps).await?;
                         view.sorted = Some(Arc::new(sorted));
                         break (view, changes, are_undone);
                     }
-                    may_be_rare = false;
+                    rarity = Rarity::Common;
                 }
                 Next::Rest(work) => steps.spend(work).await,
                 Next::Wait(work) => work.wait_while_it_advances(PATIENCE).await.then_some(())?,
@@ -126,14 +136,22 @@ impl Question<'_> {
 
     /// The rows that may pass the filter, unless they are more than this group's share of those that are wanted. If they are
     /// not, a read in order would have to test the whole group too.
-    async fn few_rows(&self, view: &View, steps: &mut Steps<'_>) -> Option<Vec<RowId>> {
+    async fn few_rows(&self, view: &View, rarity: Rarity, steps: &mut Steps<'_>) -> Option<Vec<RowId>> {
         let Want::Ordered { range, .. } = &self.read.want else { return None };
-        let (most, end, mut few) =
-            (range.rows.max(FEW_ROWS) / self.read.groups.len(), view.base.slab.end(), Vec::new());
+        let (most, end, mut few) = (
+            range.rows.max(FEW_ROWS).saturating_mul(if rarity == Rarity::Rare { RARE_PAGES } else { 1 })
+                / self.read.groups.len(),
+            view.base.slab.end(),
+            Vec::new(),
+        );
         for first in (0..end).step_by(LEAF_ROWS) {
             let (ids, mut taken) = (first..end.min(first + LEAF_ROWS as RowId), 0);
             let passing = ids.filter(|id| view.may_pass(*id, &self.sieve, &mut taken));
-            few.extend(passing.filter(|id| !view.base.slab.row(*id).encoded().is_empty()).take(most + 1));
+            few.extend(
+                passing
+                    .filter(|id| !view.base.slab.row(*id).encoded().is_empty())
+                    .take(most.saturating_add(1)),
+            );
             steps
                 .spend(1 + (end - first).min(LEAF_ROWS as RowId) as usize / 32 + taken / STEPS_PER_UNIT)
                 .await;
@@ -142,7 +160,7 @@ impl Question<'_> {
         Some(few)
     }
 
-    fn look(&self, cached: &Cached, may_be_rare: bool) -> Option<Next<'_>> {
+    fn look(&self, cached: &Cached, rarity: Rarity) -> Option<Next<'_>> {
         let state = &mut *cached.state.lock();
         cached.covers(state, self.read).then_some(())?;
         // Work that has ended is not charged, and this frees it.
@@ -160,13 +178,14 @@ impl Question<'_> {
         let rows = state.rows.as_mut()?;
         let (mut sorted, mut hashes, mut must_sift) = (None, SmallVec::new(), false);
         if self.sieve.keys(cached.arranged.table.id, rows.len()).is_none() {
-            let lists = self.sieve.lists.iter().map(|(slot, _)| Need::Hashes(*slot)).enumerate();
+            let lists = self.sieve.lists.iter().map(|(hashed, _)| Need::Hashes(hashed)).enumerate();
             for (list, need) in self.order.map(|order| (0, Need::Order(order))).into_iter().chain(lists) {
                 match rows.index(need, self.now) {
+                    Some(Index::Order(_)) if rarity == Rarity::Rare => must_sift = true,
                     Some(Index::Order(found)) => sorted = Some(found.clone()),
                     Some(Index::Hashes(_, found)) => hashes.push((found.clone(), list)),
                     Some(Index::Unsortable(_)) => return None,
-                    None if may_be_rare && matches!(need, Need::Order(_)) => must_sift = true,
+                    None if rarity != Rarity::Common && matches!(need, Need::Order(_)) => must_sift = true,
                     None => match (self.begin_index(need, rows, &mut state.indexing), need) {
                         (Some(next), _) => return Some(next),
                         (None, Need::Order(_)) => return None,
@@ -213,15 +232,15 @@ impl Question<'_> {
                 Some(sorted) => Index::Order(Arc::new(sorted)),
                 None => Index::Unsortable(self.by(cached)),
             },
-            Need::Hashes(slot) => {
+            Need::Hashes(hashed) => {
                 let mut hashes = Vec::with_capacity(slab.end() as usize);
                 for id in 0..slab.end() {
-                    hashes.push(hash(slab.row(id).cell(slot)));
+                    hashes.push(hashed.of(&slab.row(id)));
                     if steps.is_due(1) {
                         steps.rest().await;
                     }
                 }
-                Index::Hashes(slot, Arc::new(hashes))
+                Index::Hashes(hashed.clone(), Arc::new(hashes))
             }
         };
         drop(scratch);
@@ -258,6 +277,11 @@ impl Question<'_> {
 }
 
 impl View {
+    /// The rows of its base.
+    pub fn len(&self) -> usize {
+        self.base.slab.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.base.slab.len() == 0 && self.correction.is_none()
     }

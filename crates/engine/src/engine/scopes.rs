@@ -4,7 +4,7 @@
 //! rows, reads those, and then asks which of the rows belong. Both answers come from the views alone, at once.
 
 use sv_model::{Group, Position, Row, planted};
-use sv_query::{EvalError, Keys};
+use sv_query::{EvalError, Filter, Keys};
 
 use super::Engine;
 use crate::budget::Budget;
@@ -83,6 +83,15 @@ impl Engine {
             }
         }
         Ok(reached)
+    }
+
+    /// Its [permission](sv_query::Plan::permission) at a position. Longer lists would take more time than asking about each row of
+    /// a window does.
+    pub fn permission_at(&self, id: SubscriptionId, at: Position) -> Result<Option<Filter>, Unanswered> {
+        let (reader, memo) = (self.hydrated_reader(id, at)?, &mut Memo::default());
+        let most = self.shared().tuning.groups_per_turn.get() / 32;
+        let values = &mut |select| reader.at(at, memo).few_values(select, most).ok().flatten();
+        Ok(reader.plan.plan.permission(reader.params, values))
     }
 
     /// Whether each row is in the subscription's result at the position. One that comes with a group must also be sent under

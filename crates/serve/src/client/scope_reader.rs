@@ -143,6 +143,10 @@ impl Source for ScopeReader<'_> {
         Ok(reached)
     }
 
+    async fn permission(&self, at: Position) -> Result<Option<Filter>, Stop> {
+        self.ask(at, move |engine, scope| engine.permission_at(scope, at)).await
+    }
+
     async fn fold(&self, lens: &Lens, reach: &Reach) -> Result<Fold, Stop> {
         self.narrowed.host.tallies.fold(self, self.client.history(), lens, reach).await
     }

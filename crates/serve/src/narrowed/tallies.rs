@@ -13,7 +13,7 @@ use sv_engine::{Map, Tuning};
 use sv_lens::{GivesUp, Lens, Reach, Source, Tally};
 use sv_limits::{Account, Charge, Charged, Class};
 use sv_model::{Group, Key, SourceHistory};
-use sv_query::{Digest, Fold, Plan};
+use sv_query::{Digest, Filter, Fold, Plan};
 use tokio::time::{Instant, timeout};
 
 use super::Stop;
@@ -23,7 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Fewer rows than this many times [`Tuning::tallied_rows`] are read each time, which takes about as long as their changes would.
 const LEAST_ROWS_FACTOR: usize = 4;
 
-type Name = ([Digest; 2], Vec<Box<[Key]>>);
+type Name = ([Digest; 2], Vec<Box<[Key]>>, Option<Arc<Filter>>);
 
 pub(crate) struct Tallies {
     account: Account,
@@ -66,7 +66,8 @@ impl Tallies {
         lens: &Lens,
         reach: &Reach,
     ) -> Result<Fold, Stop> {
-        let name = ([lens.plan().digest, lens.scope().digest], lens.tallied_constants());
+        let name =
+            ([lens.plan().digest, lens.scope().digest], lens.tallied_constants(), reach.permission.clone());
         let (mut parts, others) = self.divide(&name, (lens, history), &reach.groups, false);
         let others = reach.of(others);
         let mut sum = match lens.tally(source, &others, self.least_rows).await? {
@@ -174,8 +175,9 @@ impl Tallies {
                 None => others.push(group.clone()),
             }
         }
+        let constants = name.1.iter().flatten().map(|key| size_of::<Key>() + key.encoded().len());
         let (mut parts, name_bytes) =
-            (Vec::new(), name.1.iter().flatten().map(|key| size_of::<Key>() + key.encoded().len()).sum());
+            (Vec::new(), constants.chain(name.2.as_deref().map(Filter::bytes)).sum());
         let mut add = |groups: Vec<Group>| self.add(by_group, groups, name_bytes);
         let (mut wanted, mut refused) = (Vec::new(), Vec::new());
         for (part, inside) in reached.into_values() {

@@ -275,3 +275,44 @@ async fn a_channel_that_cannot_get_through_a_hot_rows_versions_refetches_and_one
         ticks.abort();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_count_behind_a_role_is_shared_by_all_who_have_it_and_follows_the_role() {
+    let (world, serve) = three_teams().await;
+    world.commit([join(0, 0), join(1, 0), join(2, 0), join(0, 7), join(1, 7)]);
+    let visible = |user| {
+        format!("{} AND EXISTS (SELECT FROM members WHERE member = {user} AND team = 7)", visible_to(user))
+    };
+    let _colleague = count(&serve, &visible(0), "id + 0 >= 0").await;
+    take_reads(&world);
+    assert_eq!(count(&serve, &visible(1), "id + 0 >= 0").await.0, 2 * TASKS_PER_PROJECT);
+    let (rows, mut feed) = count(&serve, &visible(2), "id + 0 >= 0").await;
+    assert_eq!(rows, 0);
+    let end = world.commit([join(2, 7), (TASKS, 0, None)]);
+    assert_eq!(added_through(&mut feed, end).await, (2 * TASKS_PER_PROJECT - 1, 1));
+    let end = world.commit([(MEMBERS, 27, None)]);
+    assert_eq!(added_through(&mut feed, end).await, (1 - 2 * TASKS_PER_PROJECT, 1));
+    assert_eq!(serve.status().subscriptions, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_of_rows_that_are_own_or_shared_has_those_that_its_subquery_gives_at_each_position() {
+    let (world, _) = three_teams().await;
+    let serve = world.serve(Config::default()).await;
+    world.commit([join(0, 0), put(MEMBERS, -1, 6, 50), put(MEMBERS, -2, 13, 50)]);
+    for (not, first, changes) in [("", [1, 6, 13], (12, 13)), ("NOT", [0, 1, 7], (0, 0))] {
+        let shared = format!("{not} EXISTS (SELECT FROM members m WHERE member = 50 AND m.team = tasks.id)");
+        let filter = format!(
+            "{} AND (assignee = 1 AND id < 5 OR {shared}) NARROWED BY id < 99 ORDER BY id LIMIT 3",
+            visible_to(0)
+        );
+        let subscription = serve.subscribe(&shape("tasks", &filter)).await.unwrap();
+        let (ids, mut feed) = open(&subscription).await;
+        assert_eq!(ids, first);
+        if not.is_empty() {
+            let end = world.commit([put(MEMBERS, -3, changes.0, 50)]);
+            let expected = [(Operation::Insert, changes.0), (Operation::Delete, changes.1)];
+            assert_eq!(changes_through(&mut feed, end).await.unwrap(), expected);
+        }
+    }
+}

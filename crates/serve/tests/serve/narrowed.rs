@@ -144,7 +144,7 @@ async fn a_filter_that_fails_on_a_row_ends_that_screen_alone() {
 #[tokio::test(start_paused = true)]
 async fn a_screen_goes_on_with_its_own_subscription_when_its_user_may_see_too_many_groups() {
     let world = kestrel();
-    world.commit((0..5000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
+    world.commit((0..20_000).map(|project| put(TEAM_PROJECTS, project, 1, project)));
     world.commit([put(MEMBERS, 1, 1, 1), put(TASKS, 10, 4321, 1)]);
     let serve = world.serve(with_lenses()).await;
     let subscription = screen(&serve, 1, "assignee + 0 = 1 ORDER BY id LIMIT 2").await;
