@@ -63,8 +63,8 @@ pub struct Config {
     pub tuning: Tuning,
     /// The most workers that the node may have.
     pub workers: usize,
-    /// Another worker is started once each of `n` has `n` times this many subscriptions, or has long been busy for half of its
-    /// time. Narrowed queries count for a tenth each, with those that it stands by for.
+    /// Another worker is started once each of `n` has `n` times this many subscriptions, up to three times, or has long been
+    /// busy for half of its time. Narrowed queries count for a tenth each, with those that it stands by for.
     pub worker_queries: usize,
     /// Whether each worker has a thread. By default all are tasks of the caller's runtime, which a test with a paused clock
     /// needs. A real node has [`Config::with_workers`].
