@@ -12,7 +12,7 @@ use super::websocket::{Handshake, Upgrade};
 use crate::access::gate::Gate;
 use crate::link::orders::Encoding;
 use crate::transport::callers::Caller;
-use crate::transport::jitter::jittered;
+use crate::transport::jitter::slightly_jittered;
 use crate::transport::problem::Problem;
 use crate::upstream::Upstream;
 
@@ -72,7 +72,8 @@ impl Opening {
     ) -> Result<Opened, Problem> {
         let config = &node.0.config;
         caller.charge(CHANNEL_BYTES);
-        let reception = |encoding| Reception::new(node, caller, jittered(config.channel_heartbeat), encoding);
+        let reception =
+            |encoding| Reception::new(node, caller, slightly_jittered(config.channel_heartbeat), encoding);
         match (method, self.handshake) {
             (&Method::GET, Some(handshake)) => {
                 let deflates = config.compress && handshake.offers_deflate;

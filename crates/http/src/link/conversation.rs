@@ -73,7 +73,7 @@ pub struct Inbox {
     pub link: Arc<Link>,
     /// It decides the conversation's node and worker.
     pub hash: u64,
-    id: ConversationId,
+    pub(super) id: ConversationId,
     state: Mutex<State>,
 }
 
@@ -348,5 +348,24 @@ impl Drop for Conversation {
         self.0.set_role(Role::Ended);
         state.lock().queue.clear();
         (link.send)(Up::Detach(*id));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_workers_client_gets_a_heartbeat_with_no_task_woken_unless_it_is_inside_a_frame() {
+    use futures::FutureExt;
+
+    use crate::transport::outlet::Framing;
+
+    for (standing, expected) in [(Standing::Unfinished, &b"beat"[..]), (Standing::Torn, b"")] {
+        let (link, socket, second) =
+            (Link::new(NodeId(0), drop), Outlet::new(Vec::new()), Duration::from_secs(1));
+        let (conversation, outlet, began) = (link.attach(0), socket.lend(Framing::None), Instant::now());
+        conversation.set_patience(3 * second, Some(b"beat"));
+        conversation.set_mark(Mark::default().with(standing, None));
+        let mut next = Box::pin(conversation.next(Some(&outlet)));
+        assert!((&mut next).now_or_never().is_none());
+        (0..6).for_each(|call| link.check_silences(began + call * second, began + (call + 1) * second));
+        assert!(next.now_or_never().is_none() && *socket.transport() == expected);
     }
 }

@@ -121,9 +121,12 @@ impl SetAside {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use futures::stream;
+    use sv_model::Position;
 
     use super::*;
-    use crate::link::messages::Write;
+    use crate::link::conversation::Heard;
+    use crate::link::messages::{Mark, Write};
 
     #[test]
     fn a_change_overtakes_a_crowd_unless_its_client_is_in_that() {
@@ -135,5 +138,26 @@ mod tests {
         aside.take(usize::MAX, &mut order);
         let expected = (0..64).chain([2000, 3, 2001]).chain(64..1000).chain([500]);
         assert!(order.iter().map(|(id, _)| *id).eq(expected) && aside.counts.is_empty());
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+    async fn each_conversation_keeps_its_order_when_threads_share_the_writes() {
+        let (link, common) = (Link::new(sv_ports::NodeId(0), drop), Bytes::from("common"));
+        let (ids, conversations): (Vec<_>, Vec<_>) =
+            (0..1000).map(|_| link.attach(0)).map(|it| (it.0.id, it)).unzip();
+        let turns = (1..=40).map(move |number| {
+            let bytes = || if number % 4 == 0 { common.clone() } else { vec![0].into() };
+            let write =
+                || Write { bytes: bytes(), mark: Mark::at(Position(number), None), notes: Vec::new() };
+            Ok::<Turn, ()>(ids.iter().map(|id| (*id, Down::Write(write()))).collect())
+        });
+        tokio::spawn(async move { deliver(&link, stream::iter(turns).chain(stream::pending())).await });
+        for (conversation, number) in
+            conversations.iter().flat_map(|it| (1..=40).map(move |number| (it, number)))
+        {
+            assert!(
+                matches!(conversation.next(None).await, Heard::Write(it) if it.mark.position.0 == number)
+            );
+        }
     }
 }

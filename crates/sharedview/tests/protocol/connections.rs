@@ -1,5 +1,6 @@
 //! Clients that stall, crowd or linger, nodes that leave, and the other transports.
 
+mod records;
 mod starvation;
 
 use std::sync::Arc;
