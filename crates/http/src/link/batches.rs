@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use sv_model::format;
 use tokio::time::{Instant, sleep_until};
 
-use super::orders::Up;
-use super::pace::Pace;
+use super::orders::{Order, Up};
+use super::pace::{INTERVAL, OPENING_INTERVAL, Pace};
 
 const MOST_ORDERS: usize = 512;
 /// How long an order for which no client waits may wait for another.
@@ -28,7 +28,7 @@ pub struct Batch {
 
 pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream<Item = Bytes> {
     stream! {
-        let mut pace = Pace::default();
+        let mut paces = [INTERVAL, OPENING_INTERVAL].map(Pace::new);
         while let Some(first) = orders.next().await {
             let (mut messages, mut due) = (Vec::new(), Instant::now() + IDLE_DELAY);
             let (mut next, mut timer) = (Some(first), pin!(sleep_until(due)));
@@ -36,7 +36,8 @@ pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream
                 due = due.min(match up {
                     // It would otherwise limit how fast a page is sent.
                     Up::Credit(..) => began,
-                    _ if up.awaited_by().is_some() => pace.pause_until().unwrap_or(began),
+                    Up::Order(_, Order::Add(_)) => paces[1].pause_until().unwrap_or(began),
+                    _ if up.awaited_by().is_some() => paces[0].pause_until().unwrap_or(began),
                     _ => due,
                 });
                 messages.push(up);
@@ -52,7 +53,7 @@ pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream
                     }
                 }
             }
-            pace.count_message(messages.iter().filter_map(Up::awaited_by));
+            paces.iter_mut().for_each(|pace| pace.count_message(messages.iter().filter_map(Up::awaited_by)));
             yield format::encode(&Batch { age: began.elapsed(), messages }).into();
         }
     }
@@ -60,8 +61,6 @@ pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream
 
 #[tokio::test(start_paused = true)]
 async fn a_lone_order_goes_at_once_and_a_stream_of_them_in_few_batches() {
-    use super::orders::Order;
-
     let (sender, orders) = futures::channel::mpsc::unbounded();
     let sent = tokio::spawn(
         batches(orders, Instant::now()).map(|it| format::decode::<Batch>(&it).unwrap()).collect::<Vec<_>>(),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU32};
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Signal, Write};
-use super::pace::Pace;
+use super::pace::{INTERVAL, Pace};
 
 /// A longer write is large.
 const SMALL_BYTES: usize = 8 << 10;
@@ -67,17 +68,21 @@ impl Queues {
 
 impl Outbox {
     pub fn new(account: &Account) -> Arc<Outbox> {
-        let (small, large, small_bytes, large_bytes, pace, is_closed) = Default::default();
+        let (small, large, small_bytes, large_bytes, is_closed) = Default::default();
         let queues = Queues {
             small,
             large,
             small_bytes,
             large_bytes,
             charge: account.open(Class::Work),
-            pace,
+            pace: Pace::new(INTERVAL),
             is_closed,
         };
         Arc::new(Outbox { queues: Mutex::new(queues), has_news: Notify::new(), has_large: Notify::new() })
+    }
+
+    pub fn set_interval(&self, interval: Duration) {
+        self.queues.lock().pace.interval = interval;
     }
 
     /// Returns when a turn is due. It is cancel-safe.
@@ -222,8 +227,16 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_quiet_link_sends_at_once_and_a_busy_one_gathers_all_but_large_writes() {
-        for (gap_ms, bytes, turns) in [(3, 10, 100..=100), (1, 10, 45..=55), (1, 9000, 100..=100)] {
+        let (easy, loaded, fleet) = ((10, 12), (90, 12), (10, 144));
+        for ((load, edges), gap_ms, bytes, turns) in [
+            (easy, 3, 10, 100..=100),
+            (easy, 1, 10, 45..=55),
+            (easy, 1, 9000, 100..=100),
+            (loaded, 1, 10, 15..=21),
+            (fleet, 1, 10, 23..=29),
+        ] {
             let (outbox, taken) = (Outbox::new(&Account::new(1 << 30)), Arc::<Mutex<Vec<usize>>>::default());
+            outbox.set_interval(crate::link::pace::interval_of_node(load, edges));
             let (emptied, counted) = (outbox.clone(), taken.clone());
             tokio::spawn(async move {
                 loop {
@@ -236,9 +249,9 @@ mod tests {
                     Line::new(id, outbox.clone())
                         .write_now(Write { bytes: vec![0; bytes].into(), ..Write::default() });
                 }
-                tokio::time::sleep(std::time::Duration::from_millis(gap_ms)).await;
+                tokio::time::sleep(Duration::from_millis(gap_ms)).await;
             }
-            tokio::time::sleep(std::time::Duration::from_millis(3)).await;
+            tokio::time::sleep(Duration::from_millis(7)).await;
             let taken = taken.lock();
             assert!(turns.contains(&taken.len()) && taken.iter().sum::<usize>() == 300, "{taken:?}");
         }

@@ -33,7 +33,9 @@ impl Up {
     /// The conversation whose client may be waiting for it. If there is none, it can go with the next that has one.
     pub fn awaited_by(&self) -> Option<ConversationId> {
         match self {
-            Up::Attach { .. } | Up::Detach(_) | Up::Order(_, Order::Keep(..) | Order::Forget(_)) => None,
+            Up::Attach { .. }
+            | Up::Detach(_)
+            | Up::Order(_, Order::Keep(..) | Order::Forget(_) | Order::Expect(_) | Order::Remove(_)) => None,
             Up::Order(id, _) | Up::Credit(id, _) => Some(*id),
         }
     }

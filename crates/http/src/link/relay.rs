@@ -1,7 +1,7 @@
 //! A serve node's side of its edges.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use super::batches::Batch;
 use super::codec::{Encoder, News};
 use super::messages::{Condition, Edition, Report};
 use super::orders::{Order, Up};
+use super::pace::interval_of_node;
 use super::peer::Peer;
 use super::placement::{LAG, TICK};
 use crate::access::warrant::Bearer;
@@ -38,6 +39,7 @@ pub struct Relay {
 
 struct Status {
     workers: Arc<Workers>,
+    edges: AtomicUsize,
     is_leaving: AtomicBool,
     has_begun_to_leave: Notify,
     /// When it was last worked out whether the node is overloaded, which is too much work to do for each edge.
@@ -74,8 +76,8 @@ impl Status {
 
 impl Relay {
     pub fn start(workers: Arc<Workers>) -> Arc<Relay> {
-        let (is_leaving, has_begun_to_leave, is_overloaded) = Default::default();
-        let status = Arc::new(Status { workers, is_leaving, has_begun_to_leave, is_overloaded });
+        let (edges, is_leaving, has_begun_to_leave, is_overloaded) = Default::default();
+        let status = Arc::new(Status { workers, edges, is_leaving, has_begun_to_leave, is_overloaded });
         let relay = Arc::new(Relay { status, edges: Mutex::default() });
         let watched = Arc::downgrade(&relay);
         tokio::spawn(async move {
@@ -90,6 +92,7 @@ impl Relay {
     fn edges(&self) -> Vec<Arc<Peer>> {
         let mut edges = self.edges.lock();
         edges.retain(|edge| edge.strong_count() > 0);
+        self.status.edges.store(edges.len(), Relaxed);
         edges.iter().filter_map(Weak::upgrade).collect()
     }
 
@@ -132,6 +135,7 @@ impl sv_ports::Relay for Relay {
                 let (turn, now) = (edge.outbox.take_turn(), Instant::now());
                 let report = (report_due <= now).then(|| status.report());
                 report_due = if report.is_some() { now + REPORT_INTERVAL } else { report_due };
+                report.iter().for_each(|it| edge.outbox.set_interval(interval_of_node(it.load, status.edges.load(Relaxed))));
                 // It is read last, so that the edge has each catalog before anything from under it.
                 let Some(edition) = status.workers.edition() else { break };
                 let reached = status.workers.serve().furthest_in(edition.history());
