@@ -9,7 +9,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU32};
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Signal, Write};
+use super::orders::Order;
 use super::pace::{INTERVAL, Pace};
 
 /// A longer write is large.
@@ -154,12 +155,14 @@ struct LineState {
     /// How many of its messages are among the large writes.
     waiting: AtomicU32,
     waker: AtomicWaker,
+    /// Its task looks for orders whenever it is woken, so they are beside the credit, which it reads then anyway.
+    orders: Mutex<(VecDeque<Order>, Option<Waker>)>,
 }
 
 impl Line {
     pub fn new(id: ConversationId, outbox: Arc<Outbox>) -> Line {
         let (credit, waiting, waker) = (i64::from(CREDIT_BYTES).into(), 0.into(), AtomicWaker::new());
-        Line(Arc::new(LineState { id, outbox, credit, waiting, waker }))
+        Line(Arc::new(LineState { id, outbox, credit, waiting, waker, orders: Mutex::default() }))
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -192,6 +195,21 @@ impl Line {
         if self.0.credit.fetch_add(bytes.into(), SeqCst) <= 0 {
             self.0.waker.wake();
         }
+    }
+
+    pub(super) fn give_order(&self, order: Order) {
+        let (orders, waker) = &mut *self.0.orders.lock();
+        orders.push_back(order);
+        waker.iter().for_each(Waker::wake_by_ref);
+    }
+
+    pub(super) fn poll_order(&self, context: &mut Context<'_>) -> Poll<Order> {
+        let (orders, waker) = &mut *self.0.orders.lock();
+        orders.pop_front().map(Poll::Ready).unwrap_or_else(|| {
+            *orders = VecDeque::new();
+            waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+            Poll::Pending
+        })
     }
 
     fn has_room(&self) -> bool {

@@ -1,10 +1,12 @@
 //! The workers' end of one link. Its conversations end when it is dropped.
 
 use std::collections::HashMap;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use foldhash::fast::FixedState;
-use futures::channel::mpsc::{self, UnboundedReceiver, UnboundedSender};
+use futures::Stream;
 use parking_lot::Mutex;
 use sv_limits::Account;
 use tokio_util::task::AbortOnDropHandle;
@@ -14,7 +16,16 @@ use super::messages::ConversationId;
 use super::orders::{Order, Up};
 
 /// The side with the socket reads nothing from a client that is blocked, which bounds this queue.
-pub type Orders = UnboundedReceiver<Order>;
+pub struct Orders(Line);
+
+/// It never ends, since its task is aborted with its conversation.
+impl Stream for Orders {
+    type Item = Order;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Order>> {
+        self.0.poll_order(context).map(Some)
+    }
+}
 
 /// Starts a conversation's task on the worker that a hash picks.
 pub type Attend = Box<dyn Fn(u64, Line, Orders) -> AbortOnDropHandle<()> + Send + Sync>;
@@ -27,8 +38,7 @@ pub struct Peer {
 
 struct Attended {
     line: Line,
-    orders: UnboundedSender<Order>,
-    _task: AbortOnDropHandle<()>,
+    task: AbortOnDropHandle<()>,
 }
 
 impl Peer {
@@ -40,12 +50,17 @@ impl Peer {
         let mut conversations = self.conversations.lock();
         match up {
             Up::Attach { id, hash } => {
-                let (line, (orders, received)) = (Line::new(id, self.outbox.clone()), mpsc::unbounded());
-                let _task = (self.attend)(hash, line.clone(), received);
-                conversations.insert(id, Attended { line, orders, _task });
+                let line = Line::new(id, self.outbox.clone());
+                let task = (self.attend)(hash, line.clone(), Orders(line.clone()));
+                conversations.insert(id, Attended { line, task });
             }
             // A conversation that has ended takes no more orders.
-            Up::Order(id, order) => _ = conversations.get(&id).map(|it| it.orders.unbounded_send(order)),
+            Up::Order(id, order) => {
+                _ = conversations
+                    .get(&id)
+                    .filter(|it| !it.task.is_finished())
+                    .map(|it| it.line.give_order(order))
+            }
             Up::Credit(id, bytes) => {
                 conversations.get(&id).into_iter().for_each(|it| it.line.give_credit(bytes))
             }
