@@ -24,6 +24,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [Joins of locked tables delayed the others](locked-joins-filled-the-pools-queue.md)
 - [A query with related rows could skip changes](paused-follower-skips-changes.md)
 - [A label before another made an enum's aggregates refetch](middle-label-makes-groups-refetch.md)
+- [A node that had once filled its memory refused new queries for good](full-node-stays-full.md), before it was released
 - [A late worker said `up-to-date`](late-worker-said-up-to-date.md), before it was released
 - [A shape that was dropped as it was withdrawn leaked later rows](dropped-shape-escapes-its-withdrawal.md), [an edge went back to an ended epoch](edge-goes-back-to-an-ended-epoch.md), and [a derived query waited a third as long for the store](lens-waits-a-third-as-long-for-the-store.md), all before they were released
 - [A subscriber of a standby stopped at the upgrade](subscriber-of-a-standby-stops-at-the-upgrade.md): `reread/subscriber-of-a-standby-stops-at-the-upgrade`

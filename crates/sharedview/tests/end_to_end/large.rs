@@ -2,8 +2,9 @@
 
 use anyhow::{Result, ensure};
 use sv_checker::{Query, Refetches, now};
+use sv_testbed::{EngineOptions, eventually};
 
-use crate::scene::{Scene, header};
+use crate::scene::{PATIENCE, Scene, header};
 
 const ROWS: usize = 1_000_000;
 /// Less than the transaction's 430 MB.
@@ -59,4 +60,25 @@ async fn a_million_rows_pass_in_bounded_memory_and_nobody_sees_half() -> Result<
     scene.judge().await?;
     ensure!(peak < MEMORY, "the engine's memory reached {} MiB", peak >> 20);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_node_takes_new_queries_again_after_a_transaction_that_has_filled_its_memory() -> Result<()> {
+    let scene = Scene::start_with(
+        "CREATE TABLE small (id int PRIMARY KEY)",
+        EngineOptions::default().flag("--memory", "64MiB"),
+    )
+    .await?;
+    let rows = "SELECT n, n % 200, repeat(md5(n::text), 19) FROM generate_series(1, 200000) n";
+    let table =
+        "CREATE TABLE wide (id int PRIMARY KEY, bucket int, body text); CREATE INDEX ON wide (bucket)";
+    scene.commit(&format!("{table}; INSERT INTO wide {rows}; ANALYZE")).await?;
+    let bucket = |bucket| Query::new("wide", &format!("bucket = {bucket}"));
+    for number in 0..200 {
+        scene.place(&bucket(number)).await?;
+    }
+    let position = scene.commit("UPDATE wide SET body = 'x' || body").await?;
+    scene.offset_from(&bucket(0), position).await?;
+    let new = Query::new("wide", "id = 1");
+    eventually("a new query's first sync", PATIENCE, || scene.place(&new)).await.map(drop)
 }
