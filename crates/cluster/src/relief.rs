@@ -129,6 +129,7 @@ pub struct Relief(Mutex<Decision>);
 #[derive(Default)]
 struct Decision {
     is_outdone: bool,
+    is_another_healthy: bool,
     shares_due: usize,
     leaving_since: Option<Instant>,
 }
@@ -139,12 +140,38 @@ impl Relief {
         self.0.lock().is_outdone
     }
 
+    /// Whether another node passes its health check, while this one fails it.
+    pub fn is_another_healthy(&self) -> bool {
+        self.0.lock().is_another_healthy
+    }
+
+    /// Answers the other nodes while this one is healthy, and asks them while it is not.
+    pub async fn compare_health(&self, offers: &dyn Offers, is_healthy: impl Fn() -> bool) -> Infallible {
+        loop {
+            let stays_healthy = async {
+                while is_healthy() {
+                    self.0.lock().is_another_healthy = false;
+                    sleep(ROUND / 2).await;
+                }
+            };
+            let mut answers = |_| Consent::Given;
+            tokio::select! {
+                biased;
+                () = stays_healthy => {}
+                never = offers.offer(&mut answers) => return never,
+            }
+            let answer = timeout(ANSWER_TIMEOUT, offers.ask(0)).await;
+            self.0.lock().is_another_healthy = answer.is_ok_and(|it| it.is_some());
+            sleep(ROUND).await;
+        }
+    }
+
     /// How many more shares of its clients the node should now give up.
     pub fn take_shares_due(&self) -> usize {
         std::mem::take(&mut self.0.lock().shares_due)
     }
 
-    fn is_leaving(&self) -> bool {
+    pub fn is_leaving(&self) -> bool {
         self.0.lock().leaving_since.is_some()
     }
 

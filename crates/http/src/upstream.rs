@@ -33,6 +33,15 @@ impl Upstream {
         }
     }
 
+    /// [`Upstream::health`], but for a channel, which may also resume while no node hears the log.
+    pub fn takes_channels(&self) -> Result<(), Refusal> {
+        match self {
+            Upstream::Workers(workers) => workers.serve().takes_channels(),
+            Upstream::Edge(edge) if edge.takes_channels() => Ok(()),
+            Upstream::Edge(edge) => edge.health(),
+        }
+    }
+
     /// Whether a client has asked for a query since the last call.
     pub fn take_arrival(&self) -> bool {
         match self {

@@ -130,17 +130,17 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
         _ => None,
     };
     drop(standby);
-    let admission = |consent| {
+    let admission = |serve, consent| {
         let (node, primary_confirmed) = (shared.node.clone(), shared.primary_confirmed.clone());
         Arc::new(Admission { serve, node, consent, primary_confirmed })
     };
     let last = match first {
         Some(Order::Answer(question)) => {
-            let memory = (admission(question.settings.consent), shared.shapes.clone());
+            let memory = (admission(serve, question.settings.consent), shared.shapes.clone());
             Box::pin(answer(memory, question, &line, orders)).await
         }
         Some(Order::Open(start)) => {
-            Session::run(admission(start.consent), (start, ticket), &line, orders).await
+            Session::run(admission(serve.for_channel(), start.consent), (start, ticket), &line, orders).await
         }
         _ => Signal::Abort,
     };

@@ -121,13 +121,16 @@ impl Arrivals {
         Arrivals(Arc::new(inner))
     }
 
-    /// Returns when work on so many queries may begin. It is cancel-safe.
-    pub async fn enter(&self, need: Need, queries: usize) -> Ticket {
+    /// A ticket for work on so many queries, which joins the queue when it is first polled.
+    pub fn queue(&self, need: Need, queries: usize) -> Ticket {
         let (arrivals, queries) = (self.clone(), queries.clamp(1, PLACES));
-        let mut ticket =
-            Ticket { arrivals, need, places: None, waiting: None, paid: 0, began: Instant::now() };
-        poll_fn(|context| ticket.poll_step(context, need as usize, queries)).await;
-        ticket.began = Instant::now();
+        Ticket { arrivals, need, queries, places: None, waiting: None, paid: 0, began: None }
+    }
+
+    /// Returns once the work may begin. It is cancel-safe.
+    pub async fn enter(&self, need: Need, queries: usize) -> Ticket {
+        let mut ticket = self.queue(need, queries);
+        poll_fn(|context| ticket.poll_step(context)).await;
         ticket
     }
 
@@ -168,29 +171,34 @@ impl Drop for Expected {
 pub struct Ticket {
     arrivals: Arrivals,
     need: Need,
+    queries: usize,
     /// The number under which it has places in its need's queue, or will have.
     places: Option<u64>,
     /// Its queue and its number there. It has been given its step once it is no longer in that queue.
     waiting: Option<(usize, u64)>,
     /// How many steps it has been given for its next poll.
     paid: usize,
-    began: Instant,
+    began: Option<Instant>,
 }
 
 impl Ticket {
     /// Polls the work only when the round has time for it. It is cancel-safe if the work is.
     pub async fn run<F: Future>(&mut self, work: F) -> F::Output {
         let mut work = pin!(work);
-        poll_fn(|context| {
-            if self.paid == 0 {
-                let queue = if self.began.elapsed() < BRIEF { BEGUN } else { LASTING };
-                ready!(self.poll_step(context, queue, 1));
-            }
-            let (began, poll) = (Instant::now(), work.as_mut().poll(context));
-            self.arrivals.0.state.lock().charge(began.elapsed(), std::mem::take(&mut self.paid));
-            poll
-        })
-        .await
+        poll_fn(|context| self.poll(context, |context| work.as_mut().poll(context))).await
+    }
+
+    pub fn poll<T>(
+        &mut self,
+        context: &mut Context<'_>,
+        work: impl FnOnce(&mut Context<'_>) -> Poll<T>,
+    ) -> Poll<T> {
+        if self.paid == 0 {
+            ready!(self.poll_step(context));
+        }
+        let (began, poll) = (Instant::now(), work(context));
+        self.arrivals.0.state.lock().charge(began.elapsed(), std::mem::take(&mut self.paid));
+        poll
     }
 
     /// Gives up the ticket after one step. It is for work whose later steps are cheap, and whose pace a stranger may set.
@@ -203,7 +211,11 @@ impl Ticket {
         }
     }
 
-    fn poll_step(&mut self, context: &mut Context<'_>, queue: usize, queries: usize) -> Poll<()> {
+    fn poll_step(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let (queue, queries) = match self.began {
+            None => (self.need as usize, self.queries),
+            Some(began) => (if began.elapsed() < BRIEF { BEGUN } else { LASTING }, 1),
+        };
         let inner = &self.arrivals.0;
         let mut state = inner.state.lock();
         if let Some((queue, number)) = self.waiting {
@@ -231,7 +243,7 @@ impl Ticket {
             }
             state.give_step(queue, number, queries);
         }
-        (self.waiting, self.paid) = (None, queries);
+        (self.waiting, self.paid, self.began) = (None, queries, self.began.or_else(|| Some(Instant::now())));
         Poll::Ready(())
     }
 }

@@ -216,6 +216,17 @@ impl Front {
         }
     }
 
+    /// [`Front::health`] for a client that can be told that it is behind. While no node hears the log, as when Postgres is down,
+    /// it can still be given all that the node has.
+    pub fn health_for_channels(&self) -> Result<(), Refusal> {
+        if self.hearing.is_silence_shared() && self.epoch().is_some() { Ok(()) } else { self.health() }
+    }
+
+    /// Whether it has channels only because no other node hears the log either.
+    pub fn is_deaf(&self) -> bool {
+        self.hearing.is_silence_shared() && self.health().is_err()
+    }
+
     pub fn epoch(&self) -> Option<Epoch> {
         self.progress.borrow().map(|(epoch, _)| epoch)
     }

@@ -29,6 +29,8 @@ pub(crate) struct Hearing {
     hears: AtomicBool,
     /// It has let its clients go, since other nodes may hear what it does not.
     alone: AtomicBool,
+    /// The store has said that nobody hears the log, and the node has not caught up since.
+    is_silence_shared: AtomicBool,
     let_go: Notify,
 }
 
@@ -38,8 +40,17 @@ fn cut_off() -> Refusal {
 
 impl Hearing {
     pub fn new(limit: Duration) -> Hearing {
-        let (returns, caught_up, hears, alone, let_go) = Default::default();
-        Hearing { limit, last: Mutex::new(Instant::now()), returns, caught_up, hears, alone, let_go }
+        let (returns, caught_up, hears, alone, is_silence_shared, let_go) = Default::default();
+        Hearing {
+            limit,
+            last: Mutex::new(Instant::now()),
+            returns,
+            caught_up,
+            hears,
+            alone,
+            is_silence_shared,
+            let_go,
+        }
     }
 
     /// The log has said something. Only a batch shows that the source is there.
@@ -47,6 +58,9 @@ impl Hearing {
         let mut last = self.last.lock();
         if is_batch && !self.is_unbroken(*last) {
             self.returns.send_modify(|returns| *returns += 1);
+        }
+        if self.alone.load(Ordering::Relaxed) || self.has_caught_up() {
+            self.is_silence_shared.store(false, Ordering::Relaxed);
         }
         *last = Instant::now();
         self.hears.store(is_batch, Ordering::Relaxed);
@@ -80,11 +94,20 @@ impl Hearing {
         let last = self.last.lock();
         if !self.is_unbroken(*last) {
             Err(cut_off())
-        } else if self.caught_up.load(Ordering::Relaxed) != self.returns.get() {
+        } else if !self.has_caught_up() {
             Err(Refusal::unavailable("catching up with the database"))
         } else {
             Ok(())
         }
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.caught_up.load(Ordering::Relaxed) == self.returns.get()
+    }
+
+    /// Whether no other node would do better for a client, although this one may not [hear](Hearing::hears) the log.
+    pub fn is_silence_shared(&self) -> bool {
+        self.is_silence_shared.load(Ordering::Relaxed) && self.keeps_clients().is_ok()
     }
 
     /// It goes by the clock too, since a process that has just been resumed has not judged the silence yet.
@@ -138,6 +161,7 @@ pub(crate) async fn watch(hearing: &Hearing, store: &dyn Store, wake_clients: im
             let is_in_doubt = hearing.silence() > ASK_AFTER && hearing.keeps_clients().is_ok();
             if is_in_doubt && timeout(2 * ASK_AFTER, store.is_log_silent()).await == Ok(true) {
                 *excused.lock() = Instant::now();
+                hearing.is_silence_shared.store(true, Ordering::Relaxed);
             }
         }
     };

@@ -40,6 +40,7 @@ pub struct Serve {
     front: Arc<Front>,
     workers: Arc<Workers>,
     seat: Seat,
+    is_for_channel: bool,
 }
 
 impl Front {
@@ -68,7 +69,12 @@ impl Serve {
     }
 
     fn at(workers: &Arc<Workers>, seat: Seat) -> Serve {
-        Serve { front: workers.get(*seat).host.node.front.clone(), workers: workers.clone(), seat }
+        Serve {
+            front: workers.get(*seat).host.node.front.clone(),
+            workers: workers.clone(),
+            seat,
+            is_for_channel: false,
+        }
     }
 
     fn own(&self) -> &Worker {
@@ -111,7 +117,22 @@ impl Serve {
 
     /// Fails with the reason while this worker is starting, is cut off from the log, or is catching up after either.
     pub fn health(&self) -> Result<(), Refusal> {
+        if self.is_for_channel { self.front.health_for_channels() } else { self.front.health() }
+    }
+
+    /// The same worker, but one that also admits clients while no node hears the log. A checkpoint says that they are behind.
+    pub fn for_channel(self) -> Serve {
+        Serve { is_for_channel: true, ..self }
+    }
+
+    /// Fails as [`Serve::health`] does for anything but a channel. First rows count as current, so they need it.
+    pub fn hears_log(&self) -> Result<(), Refusal> {
         self.front.health()
+    }
+
+    /// Fails unless every worker of the node would take a channel.
+    pub fn takes_channels(&self) -> Result<(), Refusal> {
+        self.fronts().try_for_each(Front::health_for_channels)
     }
 
     /// Fails if the [health](Serve::health) of any of the node's workers does.

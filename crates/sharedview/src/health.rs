@@ -181,6 +181,14 @@ impl HealthCheck {
             .join("; "))
     }
 
+    /// Whether the node should stay in the load balancer although it fails its check. A fault that all nodes share must not take
+    /// them all out, since channels can still resume.
+    pub fn is_as_good_as_any(&self) -> bool {
+        self.roles.upstream().is_some_and(|upstream| upstream.takes_channels().is_ok())
+            && self.nats_failure().is_none()
+            && !self.relief.is_another_healthy()
+    }
+
     /// How many more shares of its clients the node should now give up.
     pub fn take_shares_due(&self) -> usize {
         self.relief.take_shares_due() + self.relief_from_waits.take_shares_due()
@@ -297,8 +305,9 @@ impl HealthCheck {
             return;
         };
         let role = if upstream.edge().is_some() { "edge" } else { "serve" };
-        let [offers, offers_for_waits, offers_to_newcomers] = [role, "waits", &format!("new-{role}")]
-            .map(|group| NatsOffers::new(nats.client(), nats.prefix(), group));
+        let [offers, offers_for_waits, offers_to_newcomers, healthy] =
+            [role, "waits", &format!("new-{role}"), &format!("healthy-{role}")]
+                .map(|group| NatsOffers::new(nats.client(), nats.prefix(), group));
         let last_arrival = Mutex::new(None);
         let own = || {
             if upstream.take_arrival() {
@@ -307,7 +316,9 @@ impl HealthCheck {
             let (engine, behind_leader) =
                 (upstream.serve().map(Serve::lag).unwrap_or_default(), self.delay.lock().behind_leader);
             let lag = engine.of_node().max(behind_leader).max(self.obstructed_for());
-            let lag = lag.max(upstream.serve().map(Serve::queue_time).unwrap_or_default());
+            // Edges go by the node's load. To fail its check for a queue would move even the clients that are on time.
+            let queued = upstream.serve().filter(|_| upstream.conversations() > 0).map(Serve::queue_time);
+            let lag = lag.max(queued.unwrap_or_default());
             Punctuality { lag, is_healthy: self.verdict().is_ok(), last_arrival: *last_arrival.lock() }
         };
         let of_clients = || {
@@ -319,6 +330,7 @@ impl HealthCheck {
         tokio::join!(
             self.relief.run(&offers, own),
             self.relief_from_waits.run(&offers_for_waits, of_clients),
+            self.relief.compare_health(&healthy, || self.verdict().is_ok() && !self.relief.is_leaving()),
             self.relief.even_out(&offers_to_newcomers, own, || upstream.conversations()),
         );
     }

@@ -208,6 +208,11 @@ impl sv_http::Node for Node {
         }
     }
 
+    fn is_as_good_as_any(&self) -> bool {
+        self.running.get().is_some_and(|running| running.health.is_as_good_as_any())
+            && self.shapes.as_ref().is_none_or(|shapes| shapes.health().is_ok())
+    }
+
     fn take_shares_to_drain(&self) -> usize {
         self.running.get().map_or(0, |running| running.health.take_shares_due())
     }

@@ -185,3 +185,18 @@ async fn a_node_that_is_stopping_gives_up_its_clients_a_share_at_a_time_if_anoth
         assert!(leaving.take_shares_due() >= expected.0 && began.elapsed().as_secs() == expected.1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_fails_its_check_knows_whether_any_other_passes() {
+    let (board, began) = (Arc::new(Board::default()), Instant::now());
+    let nodes = [1, 3].map(|fails_at| {
+        let (relief, board) = (Arc::new(Relief::default()), board.clone());
+        let (running, is_healthy) = (relief.clone(), move || began.elapsed() < fails_at * SECOND);
+        tokio::spawn(async move { running.compare_health(&*board, is_healthy).await });
+        relief
+    });
+    for expected in [[true, false], [false, false]] {
+        sleep(2 * SECOND).await;
+        assert_eq!(nodes.each_ref().map(|it| it.is_another_healthy()), expected);
+    }
+}

@@ -38,6 +38,7 @@ where
     F: Future<Output = Result<T, Problem>>,
 {
     loop {
+        serve.hears_log()?;
         let mut ticket = serve.arrivals().enter(Need::Opening, OPENING_PLACES).await;
         match ticket.run(pin!(open())).await {
             Err(problem) if problem == NO_MEMORY.into() => {}

@@ -85,7 +85,7 @@ impl Reception {
         heartbeat: Duration,
         (encoding, is_gzipped): (Encoding, bool),
     ) -> Result<Box<Reception>, Problem> {
-        upstream.health()?;
+        upstream.takes_channels()?;
         metrics::gauge!("sharedview_channels").increment(1);
         Ok(Box::new(Reception {
             record: Record::new((gate.clone(), upstream.clone()), heartbeat, (encoding, is_gzipped)),

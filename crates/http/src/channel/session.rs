@@ -17,7 +17,6 @@ use super::first_page::{FirstPage, MOST_OPENING, use_http};
 use super::frames::NodeFrame;
 use super::member::{LastCheckpoint, Member};
 use super::output::Output;
-use super::queueing::under;
 use crate::access::warrant::Warrant;
 use crate::admission::Admission;
 use crate::link::line::Line;
@@ -37,8 +36,6 @@ pub struct Session {
     /// The longest that it is silent.
     heartbeat: Duration,
     channel: Channel<Member>,
-    /// The channel works only in its steps until the client is current.
-    ticket: Option<Box<Ticket>>,
     /// Where the client was on an earlier connection or worker, until this one has had a checkpoint.
     last_checkpoint: Option<Arc<LastCheckpoint>>,
     /// When the first of the shapes' tokens expires.
@@ -68,13 +65,13 @@ impl Session {
             admission,
             heartbeat,
             channel,
-            ticket,
             last_checkpoint: cursor_handle.map(|handle| LastCheckpoint::new(cursor, handle)),
             deadline: None,
             last_call: None,
             reviewed_at: Instant::now(),
             output,
         });
+        session.channel.ticket = ticket;
         entries.into_iter().for_each(|entry| session.add(entry));
         session.update_deadline();
         Box::pin(async move {
@@ -240,7 +237,7 @@ impl Session {
                 biased;
                 () = &mut timer, if !owes_heartbeat => Wake::Timer,
                 Some(order) = orders.next() => Wake::Order(order),
-                update = under(&mut self.ticket, self.channel.next()) => Wake::Channel(update),
+                update = self.channel.next() => Wake::Channel(update),
                 () = std::future::ready(()), if owes_heartbeat => Wake::Nothing,
             };
             let now = Instant::now();
@@ -265,7 +262,6 @@ impl Session {
                 }
                 Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => {
                     has_sent_changes = !changes.is_empty();
-                    self.ticket.take_if(|_| checkpoint.as_ref().is_some_and(|it| !it.is_behind));
                     self.last_checkpoint.take_if(|_| checkpoint.is_some());
                     self.output.send_changes(&mut self.channel, &changes, checkpoint).await;
                 }

@@ -184,7 +184,8 @@ impl Edge {
 
     /// The link for a hash. It waits while no node can take a client.
     pub(super) async fn link_for(&self, hash: u64) -> Result<Arc<Link>, Refusal> {
-        let choose = |it: &Placement| Some(it.next_for(hash, None).filter(|_| it.hears_log())?.link.clone());
+        let choose =
+            |it: &Placement| Some(it.next_for(hash, None).filter(|_| it.takes_channels())?.link.clone());
         self.wait_for(choose).await.ok_or(NO_NODE)
     }
 
@@ -205,6 +206,10 @@ impl Edge {
             placement if placement.nodes.is_empty() => Err(NO_NODE),
             _ => Err(Refusal::Unavailable("no serve node hears the log")),
         }
+    }
+
+    pub fn takes_channels(&self) -> bool {
+        self.placement.lock().takes_channels()
     }
 
     pub fn supply(&self) -> super::placement::Supply {

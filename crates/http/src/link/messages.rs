@@ -137,6 +137,8 @@ pub struct Report {
     pub condition: Condition,
     /// Whether it takes new clients.
     pub hears_log: bool,
+    /// Whether it takes channels, as it also does while no node hears the log.
+    pub takes_channels: bool,
     /// Whether it fails its health check.
     pub is_failing: bool,
     /// [`sv_serve::Serve::load`].

@@ -60,9 +60,11 @@ pub struct ServeNode {
     judged: Instant,
     /// Its condition in the edge's eyes.
     condition: Condition,
-    /// Whether it is heard, and hears the log. That decides among nodes that are all stuck.
+    /// Whether it is heard, and takes channels. That decides among nodes that are all stuck.
     may_answer: bool,
     weight: Weight,
+    /// Whether it has been without room since the conversations were last looked at for that.
+    was_full: bool,
 }
 
 impl ServeNode {
@@ -79,6 +81,7 @@ impl ServeNode {
             condition: Condition::Stuck,
             may_answer: false,
             weight: Weight::default(),
+            was_full: false,
         }
     }
 
@@ -105,6 +108,11 @@ impl ServeNode {
             Condition::Busy => Some(100),
             Condition::Stuck | Condition::Leaving => None,
         }
+    }
+
+    /// Each move costs a catch-up, so one to a node without room would only add to an overload.
+    fn has_room(&self) -> bool {
+        self.load().is_some_and(|load| load < weight::FULL)
     }
 
     /// The verdict of the node's health check, unless its condition says more. A fault that all nodes share reaches them at
@@ -162,6 +170,10 @@ impl Placement {
         self.best.iter().any(|node| self.nodes.get(node).is_some_and(|it| it.report.hears_log))
     }
 
+    pub fn takes_channels(&self) -> bool {
+        self.best.iter().any(|node| self.nodes.get(node).is_some_and(|it| it.report.takes_channels))
+    }
+
     /// Whether it has only just lost its last node, so that clients should wait for the next link.
     pub fn is_between_nodes(&self) -> bool {
         self.best.is_empty() && self.changed.is_some_and(|at| at.elapsed() < GAP)
@@ -202,14 +214,17 @@ impl Placement {
         oldest.filter(|(_, history, _)| *history == self.history).map_or(Position::default(), |it| it.2)
     }
 
-    /// Returns whether any has changed.
+    /// Returns whether any has changed, or a node has room again.
     fn revise_weights(&mut self, now: Instant) -> bool {
         if self.weighed.is_some_and(|at| now - at < weight::PERIOD) {
             return false;
         }
         self.weighed = Some(now);
         let least = self.nodes.values().filter_map(ServeNode::load).min().unwrap_or_default();
-        let revise = |node: &mut ServeNode| node.load().is_some_and(|load| node.weight.revise(load, least));
+        let revise = |node: &mut ServeNode| {
+            let has_new_room = node.has_room() && std::mem::take(&mut node.was_full);
+            node.load().is_some_and(|load| node.weight.revise(load, least)) || has_new_room
+        };
         self.nodes.values_mut().map(revise).filter(|has_changed| *has_changed).count() > 0
     }
 
@@ -220,23 +235,31 @@ impl Placement {
             due > Position::default() && (it.report.frontier < due || it.report.history != history)
         };
         // An overloaded node holds the log for seconds at a time. All its work at once would bring down the next node too.
-        let is_any_fit = self.nodes.values().any(|it| it.report.condition == Condition::Fit && !is_late(it));
+        let fit = self.nodes.values().filter(|it| it.report.condition == Condition::Fit && !is_late(it));
+        let (count, load) =
+            fit.fold((0, 0), |(count, load), it| (count + 1, load + usize::from(it.report.load)));
+        // Nodes that are all full are late in turns. That is no reason to prefer any.
+        let (is_any_fit, have_room) = (count > 0, load < count * usize::from(weight::FULL));
         let is_any_healthy = self.supply() == Supply::Sound;
         for node in self.nodes.values_mut() {
-            node.may_answer = node.report.hears_log && now - node.heard <= LAG;
-            let has_stopped = node.report.condition != Condition::Busy && now - node.advanced > LAG;
+            node.may_answer = node.report.takes_channels && now - node.heard <= LAG;
+            let is_working =
+                node.report.condition == Condition::Busy || !have_room && node.report.load >= weight::FULL;
+            let has_stopped = !is_working && now - node.advanced > LAG;
             node.condition = node.report.condition.max(match is_late(node) {
                 _ if is_any_healthy && node.is_healthy() == Some(false) => Condition::Stuck,
                 is_late if now - node.heard > LAG || is_late && is_any_fit && has_stopped => Condition::Stuck,
                 true => Condition::Busy,
                 false => Condition::Fit,
             });
+            node.was_full |= !node.has_room();
         }
         let least = self.nodes.values().map(|it| it.condition).min();
         let within = |most| {
             Vec::from_iter(self.nodes.values().filter(|it| Some(it.condition) <= most).map(|it| it.link.node))
         };
-        let (best, usable) = (within(least), within(least.max(Some(Condition::Busy))));
+        let usable = within(least.max(Some(Condition::Busy)));
+        let best = if have_room { within(least) } else { usable.clone() };
         let has_fit_node = least == Some(Condition::Fit);
         let has_news = self.revise_weights(now) | (has_fit_node && !self.has_fit_node);
         self.has_fit_node = has_fit_node;
@@ -253,7 +276,8 @@ impl Placement {
             for inbox in link.inboxes() {
                 match inbox.role() {
                     // If all nodes are overloaded, each is silent at times. That must not end all that it has.
-                    Role::Lasting(_) if !is_lost || !has_fit_node => {
+                    // Nor must one slow worker end all at once, while the node can go on until the next has room.
+                    Role::Lasting(_) if !is_lost || !has_fit_node || *may_answer && inbox.can_move() => {
                         self.unsettled.push_back((now, Arc::downgrade(&inbox)))
                     }
                     _ if is_lost => inbox.tell(Heard::Leave { is_lost }),
@@ -304,11 +328,16 @@ impl Placement {
             (None, Some(_)) => inbox.tell(Heard::Standby(None)),
             (Some(wanted), Some(standby)) if standby.link.node == wanted.link.node => {
                 let is_late = !self.best.contains(&node) && !is_leaving(inbox);
-                let is_due = must_go || calm >= if is_late { RESCUE } else { CALM };
-                if is_placed || inbox.can_move() {
-                    standby.offer(!is_placed && is_due, is_late.then(|| inbox.mark().position));
+                let may_go = !is_placed && (must_go || wanted.has_room());
+                // A slow node may be late and on time in turns, and must shed all the same.
+                let is_shedding = self.nodes.get(&node).is_some_and(|it| it.weight.is_reduced());
+                let is_due = must_go || is_shedding || calm >= if is_late { RESCUE } else { CALM };
+                if !may_go || inbox.can_move() {
+                    standby.offer(may_go && is_due, is_late.then(|| inbox.mark().position));
+                } else if must_go && is_late && self.has_fit_node {
+                    inbox.tell(Heard::Leave { is_lost: true });
                 }
-                return !is_placed;
+                return may_go;
             }
             // Nodes report a common trouble at slightly different times, which must not fill the last of them with standbys.
             (Some(wanted), _) => {
@@ -321,5 +350,66 @@ impl Placement {
             }
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::super::orders::{Order, Up};
+    use super::*;
+
+    /// Two nodes with these loads are late in turns, for 2 s each. Returns how many conversations are offered or told to leave.
+    async fn moves(loads: [u8; 2]) -> usize {
+        let (mut placement, offers) = (Placement::default(), Arc::new(AtomicUsize::new(0)));
+        let report = |node: usize, tick: u64| {
+            let is_late = tick > 50 && (tick / 20) % 2 == node as u64;
+            let frontier = Position(100 + if is_late { tick - tick % 20 - 1 } else { tick });
+            let (condition, history, load) = (Condition::Fit, SourceHistory::default(), loads[node]);
+            Report {
+                condition,
+                hears_log: true,
+                takes_channels: true,
+                is_failing: false,
+                load,
+                history,
+                frontier,
+            }
+        };
+        let links = [0, 1].map(|node| {
+            let offers = offers.clone();
+            Link::new(NodeId(node), move |up| {
+                offers.fetch_add(usize::from(matches!(up, Up::Order(_, Order::Offer(Some(_))))), Relaxed);
+            })
+        });
+        placement.nodes.extend(
+            (0..2).map(|it| (links[it].node, ServeNode::new(links[it].clone(), report(it, 0), true))),
+        );
+        placement.has_standbys = true;
+        placement.judge_nodes();
+        let conversations = Vec::from_iter((0..100).map(|hash| {
+            let home = placement.next_for(hash, None).unwrap().link.node.0 as usize;
+            let [own, standby] = [home, 1 - home].map(|node| links[node].attach(hash));
+            own.0.set_role(Role::Lasting(Some(standby.0.clone())));
+            standby.0.set_role(Role::Standby { of: Arc::downgrade(&own.0), queries: 1, offer: None });
+            (own, standby)
+        }));
+        for tick in 0..300 {
+            for (number, node) in placement.nodes.values_mut().enumerate() {
+                node.heard = Instant::now();
+                node.take_report(report(number, tick));
+            }
+            placement.judge_nodes();
+            placement.settle();
+            tokio::time::sleep(TICK).await;
+        }
+        offers.load(Relaxed) + conversations.iter().filter(|(own, _)| !own.0.can_move()).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_moves_between_nodes_that_are_all_full() {
+        assert_eq!(moves([100, 90]).await, 0);
+        assert!(moves([100, 40]).await > 0);
     }
 }

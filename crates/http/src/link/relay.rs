@@ -66,6 +66,7 @@ impl Status {
         Report {
             condition,
             hears_log,
+            takes_channels: workers.serve().takes_channels().is_ok(),
             is_failing: workers.is_failing.load(Relaxed),
             load: workers.serve().load(),
             history,

@@ -8,7 +8,7 @@ use std::time::Duration;
 /// It is long enough for the last revision's moves to show in the loads.
 pub const PERIOD: Duration = Duration::from_secs(2);
 /// These three are percentages of a node's time. It sheds above the first, if another is the second below it.
-const FULL: u8 = 80;
+pub const FULL: u8 = 80;
 const MARGIN: u8 = 25;
 /// Below this it takes back what it has shed.
 const EASY: u8 = 50;
@@ -30,6 +30,10 @@ impl Weight {
             _ => self.0,
         };
         std::mem::replace(&mut self.0, steps) != steps
+    }
+
+    pub fn is_reduced(self) -> bool {
+        self.0 > 0
     }
 
     /// Weighted rendezvous hashing: a node has the highest result for a share of the hashes that is in proportion to its

@@ -66,6 +66,11 @@ pub trait Node: Send + Sync + 'static {
 
     fn health(&self) -> Health;
 
+    /// Whether it can take clients although its health is bad, and no other node would do better.
+    fn is_as_good_as_any(&self) -> bool {
+        false
+    }
+
     /// How many more 32nds of its connections the node should close, because other nodes would serve them sooner.
     fn take_shares_to_drain(&self) -> usize {
         0
@@ -206,6 +211,9 @@ impl Api {
         }
         let response = match (&request.method, request.uri.path()) {
             (&Method::OPTIONS, _) => preflight(request.preflight_headers.as_ref()),
+            (&Method::GET | &Method::HEAD, "/v1/health") if request.uri.query() == Some("for=balancer") => {
+                self.readiness()
+            }
             (&Method::GET | &Method::HEAD, "/v1/health") => {
                 self.health(Box::pin(self.is_operator(&request)).await)
             }
@@ -274,6 +282,19 @@ impl Api {
         let given = basic_password(authorization).or_else(|| bearer_token(authorization).map(String::from));
         let Some(given) = given.or_else(in_url) else { return false };
         secret.attempt(&request.caller).await.check(Some(&given)).is_ok()
+    }
+
+    /// The health check as a load balancer needs it.
+    fn readiness(&self) -> Response {
+        let health = self.health(false);
+        let is_staying = !self.leaving.load(Ordering::Relaxed);
+        match health.status() == StatusCode::SERVICE_UNAVAILABLE
+            && is_staying
+            && self.node.is_as_good_as_any()
+        {
+            true => response::json(StatusCode::OK, &json!({ "status": "degraded" })),
+            false => health,
+        }
     }
 
     fn health(&self, is_operator: bool) -> Response {

@@ -32,6 +32,7 @@ pub use self::slot::{Admitted, Changes, ChannelShape, ShapeId};
 use self::slot::{Slot, Standing};
 use self::waits::Waits;
 use crate::admission::{Handle, Received, Resumption};
+use crate::arrivals::{Need, Ticket};
 use crate::feed::Feed;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
@@ -60,7 +61,7 @@ pub struct Checkpoint {
 
 pub struct Channel<S: ChannelShape> {
     serve: Serve,
-    /// Positions can be compared only within one history of the source, so the channel ends with it.
+    /// Positions can be compared only within one history of the source, so the channel ends unless the next continues it.
     history: SourceHistory,
     /// It also ends if the node starts afresh from the log, since its shapes' witnesses must then be confirmed again.
     starts: u64,
@@ -90,6 +91,8 @@ pub struct Channel<S: ChannelShape> {
     last_checkpoint: Position,
     /// Nothing beyond it is sent. See [`Channel::wind_up`].
     ceiling: Option<Position>,
+    /// The channel works only in its steps until the client is current.
+    pub ticket: Option<Box<Ticket>>,
 }
 
 type Slots<S> = SmallVec<[Box<Slot<S>>; 4]>;
@@ -111,6 +114,7 @@ impl<S: ChannelShape> Channel<S> {
             last_witness: None,
             last_checkpoint: Position::default(),
             ceiling: None,
+            ticket: None,
             serve,
             history,
             slots,
@@ -276,7 +280,16 @@ impl<S: ChannelShape> Channel<S> {
     /// Waits for something to tell the client. It is cancel-safe. An error ends the channel, whose client should
     /// resume from its last checkpoint on any node.
     pub async fn next(&mut self) -> Result<Update<S::Error>, Refusal> {
-        poll_fn(|context| self.poll_next(context)).await
+        poll_fn(|context| self.poll_in_turn(context)).await
+    }
+
+    fn poll_in_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<Update<S::Error>, Refusal>> {
+        let Some(mut ticket) = self.ticket.take() else { return self.poll_next(context) };
+        let poll = ticket.poll(context, |context| self.poll_next(context));
+        if !matches!(poll, Poll::Ready(Ok(Update::Changes(_, Some(Checkpoint { is_behind: false, .. }))))) {
+            self.ticket.get_or_insert(ticket);
+        }
+        poll
     }
 
     fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Update<S::Error>, Refusal>> {
@@ -298,6 +311,10 @@ impl<S: ChannelShape> Channel<S> {
                 return Poll::Pending;
             }
             let frontier = self.read()?;
+            if self.ticket.is_some() {
+                self.wakeup.set();
+                return Poll::Pending;
+            }
             self.doubt_cursor_beyond(frontier);
             let update = self.merge();
             if self.serve.front().witnesses.starts() != self.starts {
@@ -381,11 +398,25 @@ impl<S: ChannelShape> Channel<S> {
         Ok(Update::Ended(id, error))
     }
 
-    fn check_node(&self) -> Result<(), Refusal> {
-        self.serve.front().hearing.keeps_clients()?;
-        if self.serve.front().registry.read().history() != self.history {
+    /// The channel outlives a restart or a promotion of the source that has lost nothing of what its client has. Each shape is
+    /// then admitted again, in its turn. No checkpoint can pass the restart without giving the client all their new handles.
+    fn check_node(&mut self) -> Result<(), Refusal> {
+        let front = self.serve.front();
+        front.hearing.keeps_clients()?;
+        let history = front.registry.read().history();
+        if history == self.history {
+            return Ok(());
+        }
+        let reached =
+            self.slots.iter().map(|slot| slot.begun().max(slot.earliest)).chain(self.positions_of_rests());
+        let furthest = reached.fold(self.floor.max(self.cursor), Position::max);
+        if (history.epoch, front.witnesses.starts()) != (self.history.epoch, self.starts)
+            || !front.catalog().lineage.includes(self.history.incarnation, furthest)
+        {
             return Err(Refusal::unavailable("the database or the engine has restarted"));
         }
+        self.ticket = Some(Box::new(front.arrivals.queue(Need::Takeover, self.shapes().count())));
+        self.history = history;
         Ok(())
     }
 
@@ -413,7 +444,8 @@ impl<S: ChannelShape> Channel<S> {
     }
 
     fn is_behind(&self, checkpoint: Position) -> bool {
-        !self.members().all(Slot::is_current) || self.serve.front().is_late(checkpoint)
+        let front = self.serve.front();
+        !self.members().all(Slot::is_current) || front.is_late(checkpoint) || front.is_deaf()
     }
 
     /// Takes the events that may be sent now, with the checkpoint that they lead to.

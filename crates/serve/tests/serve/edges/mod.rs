@@ -1,6 +1,7 @@
 //! An edge in front of two serve nodes, over connections that can be held up or cut. Its clients speak each protocol.
 
 mod clients;
+mod outages;
 mod queue;
 mod takeover;
 mod withdrawals;

@@ -13,9 +13,9 @@ fn door_for_users(rig: &Rig) -> Arc<Door> {
 }
 
 /// A channel that is polled all the time, and whose frames are kept.
-struct Screen {
+pub struct Screen {
     to_node: futures::channel::mpsc::UnboundedSender<String>,
-    frames: Arc<Mutex<Vec<Value>>>,
+    pub frames: Arc<Mutex<Vec<Value>>>,
 }
 
 impl Screen {
@@ -39,7 +39,7 @@ impl Screen {
         self.to_node.unbounded_send(frame.to_string()).unwrap();
     }
 
-    fn count(&self, kind: &str) -> usize {
+    pub fn count(&self, kind: &str) -> usize {
         self.frames.lock().iter().filter(|it| it["type"] == kind).count()
     }
 
@@ -50,7 +50,7 @@ impl Screen {
 }
 
 /// Each user has a project of their own.
-async fn screens(rig: &Rig, users: i64) -> Vec<Screen> {
+pub async fn screens(rig: &Rig, users: i64) -> Vec<Screen> {
     let own =
         |user| [put(MEMBERS, user, 100 + user, user), put(TEAM_PROJECTS, 100 + user, 100 + user, 100 + user)];
     rig.world.commit((0..users).flat_map(own));
