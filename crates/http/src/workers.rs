@@ -125,8 +125,7 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
     let mut standby = Standby::default();
     let mut first = Box::pin(standby.run(&serve, &line, &mut orders)).await;
     let ticket = match (&mut first, standby.take_ticket()) {
-        (Some(Order::Open(start)), None) => Box::pin(take_turn(&serve, start, &line)).await.map(Box::new),
-        (Some(Order::Open(_)), ticket) => ticket,
+        (Some(Order::Open(start)), ticket) => Box::pin(take_turn(&serve, (start, ticket), &line)).await,
         _ => None,
     };
     drop(standby);

@@ -4,8 +4,8 @@
 //! *step* only while the round of the runtime's tasks has time left for it. An idle thread's rounds follow each other at
 //! once, and it gives arrivals all its time. A busy one gives them a quarter, and less as its changes get late.
 //!
-//! Work that has begun goes first. The [needs](Need) share what is left. Whoever is dropped leaves the queue, so a client
-//! that has gone costs nothing more. See `journal/one-queue.md`.
+//! The [needs](Need) share that time, and within each the work that has begun goes first. Whoever is dropped leaves the
+//! queue, so a client that has gone costs nothing more. See `journal/one-queue.md`.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -32,8 +32,8 @@ const EASY_LAG: Duration = Duration::from_millis(500);
 /// No step counts as shorter, which bounds a round where time stands still. None counts as longer, as in a pause.
 const STEP_TIMES: [Duration; 2] = [Duration::from_micros(8), Duration::from_millis(100)];
 /// So many queries of each need may be under way on a thread. That bounds what they have left to the engine and the store,
-/// and is enough to keep a worker busy while an edge takes 20 ms to send them.
-const PLACES: usize = 512;
+/// and is enough to keep a worker busy while a busy edge takes 50 ms to send them.
+const PLACES: usize = 2048;
 /// Work that lasts longer, as when a table is locked, gives up its places and no longer goes first.
 const BRIEF: Duration = Duration::from_millis(250);
 /// Once a client has waited this long, the newest go first, but for one in so many. In order, all would be late.
@@ -54,20 +54,27 @@ pub enum Need {
 }
 
 impl Need {
-    /// While several queues have work, each is served in inverse proportion to this. A new query is about as much work as
-    /// eight that resume.
+    /// While several needs have work, each gets steps in inverse proportion to this. The steps of an opening are longer.
     fn stride(self) -> u64 {
         match self {
             Need::Takeover | Need::Resume => 1,
-            Need::Opening => 8,
+            Need::Opening => 3,
             Need::Nothing => 16,
+        }
+    }
+
+    /// How many places each query takes. A new one also holds memory for its page.
+    fn places(self) -> usize {
+        match self {
+            Need::Takeover | Need::Resume => 1,
+            Need::Opening => 8,
+            Need::Nothing => 4,
         }
     }
 }
 
-/// Each need has a queue. These two more are for the later steps of work that has lasted, and that has not.
+/// Each need has a queue. This one more is for the steps of work that has lasted.
 const LASTING: usize = Need::Nothing as usize + 1;
-const BEGUN: usize = LASTING + 1;
 
 #[derive(Clone)]
 pub struct Arrivals(Arc<Inner>);
@@ -83,11 +90,11 @@ struct Inner {
 struct State {
     threads: u32,
     lag: Duration,
-    queues: [Queue; BEGUN + 1],
+    queues: [Queue; LASTING + 1],
     next_number: u64,
     /// The virtual time by which the queues take turns.
     clock: u64,
-    /// How many more steps this round has. A first step counts as one for each query.
+    /// How many more steps this round has.
     steps_left: isize,
     /// The mean of the recent steps' times, and the sum of this round's.
     step_time: Duration,
@@ -97,8 +104,9 @@ struct State {
 
 #[derive(Default)]
 struct Queue {
-    /// They are numbered as they come.
+    /// Those who have yet to begin, and those who want another step. They are numbered as they come.
     waiting: BTreeMap<u64, Waiter>,
+    begun: BTreeMap<u64, Waiter>,
     /// When each that has places began, and how many it has.
     under_way: BTreeMap<u64, (Instant, usize)>,
     places_taken: usize,
@@ -108,8 +116,8 @@ struct Queue {
 
 struct Waiter {
     since: Instant,
-    queries: usize,
-    stride: u64,
+    need: Need,
+    steps: usize,
     waker: Waker,
 }
 
@@ -123,14 +131,14 @@ impl Arrivals {
 
     /// A ticket for work on so many queries, which joins the queue when it is first polled.
     pub fn queue(&self, need: Need, queries: usize) -> Ticket {
-        let (arrivals, queries) = (self.clone(), queries.clamp(1, PLACES));
-        Ticket { arrivals, need, queries, places: None, waiting: None, paid: 0, began: None }
+        let (arrivals, steps) = (self.clone(), queries.max(1));
+        Ticket { arrivals, need, steps, places: None, waiting: None, is_paid: false, began: None }
     }
 
     /// Returns once the work may begin. It is cancel-safe.
     pub async fn enter(&self, need: Need, queries: usize) -> Ticket {
         let mut ticket = self.queue(need, queries);
-        poll_fn(|context| ticket.poll_step(context)).await;
+        ticket.await_step().await;
         ticket
     }
 
@@ -171,13 +179,14 @@ impl Drop for Expected {
 pub struct Ticket {
     arrivals: Arrivals,
     need: Need,
-    queries: usize,
+    /// How many steps its next poll counts as. The first counts as one for each query.
+    steps: usize,
     /// The number under which it has places in its need's queue, or will have.
     places: Option<u64>,
     /// Its queue and its number there. It has been given its step once it is no longer in that queue.
     waiting: Option<(usize, u64)>,
-    /// How many steps it has been given for its next poll.
-    paid: usize,
+    /// Whether it has been given those.
+    is_paid: bool,
     began: Option<Instant>,
 }
 
@@ -193,12 +202,21 @@ impl Ticket {
         context: &mut Context<'_>,
         work: impl FnOnce(&mut Context<'_>) -> Poll<T>,
     ) -> Poll<T> {
-        if self.paid == 0 {
-            ready!(self.poll_step(context));
-        }
+        ready!(self.poll_step(context));
         let (began, poll) = (Instant::now(), work(context));
-        self.arrivals.0.state.lock().charge(began.elapsed(), std::mem::take(&mut self.paid));
+        self.arrivals.0.state.lock().charge(began.elapsed(), self.steps);
+        (self.is_paid, self.steps) = (false, 1);
         poll
+    }
+
+    /// Returns once the work may be polled. It is cancel-safe.
+    pub async fn await_step(&mut self) {
+        poll_fn(|context| self.poll_step(context)).await
+    }
+
+    /// Keeps its places, for work that can begin only later. That must then wait for a round that has time for it.
+    pub fn postpone(&mut self) {
+        self.is_paid = false;
     }
 
     /// Gives up the ticket after one step. It is for work whose later steps are cheap, and whose pace a stranger may set.
@@ -212,27 +230,29 @@ impl Ticket {
     }
 
     fn poll_step(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let (queue, queries) = match self.began {
-            None => (self.need as usize, self.queries),
-            Some(began) => (if began.elapsed() < BRIEF { BEGUN } else { LASTING }, 1),
-        };
-        let inner = &self.arrivals.0;
+        if self.is_paid {
+            return Poll::Ready(());
+        }
+        let (inner, now, has_begun) = (&self.arrivals.0, Instant::now(), self.began.is_some());
         let mut state = inner.state.lock();
-        if let Some((queue, number)) = self.waiting {
-            if let Some(waiter) = state.queues[queue].waiting.get_mut(&number) {
+        if let Some((index, number)) = self.waiting {
+            if let Some(waiter) = state.queues[index].line(has_begun).get_mut(&number) {
                 waiter.waker.clone_from(context.waker());
                 return Poll::Pending;
             }
         } else {
-            let number = state.next_number;
+            let is_lasting = self.began.is_some_and(|began| now - began > BRIEF);
+            let (index, number) = (if is_lasting { LASTING } else { self.need as usize }, state.next_number);
             state.next_number += 1;
             self.places.get_or_insert(number);
-            let is_first = [queue, BEGUN].iter().all(|it| state.queues[*it].waiting.is_empty());
-            if state.steps_left <= 0 || !is_first || !state.queues[queue].has_places() {
-                let (stride, waker) = (self.need.stride(), context.waker().clone());
-                let waiter = Waiter { since: Instant::now(), queries, stride, waker };
-                state.queues[queue].waiting.insert(number, waiter);
-                self.waiting = Some((queue, number));
+            let queue = &state.queues[index];
+            let is_first =
+                queue.begun.is_empty() && (has_begun || queue.waiting.is_empty() && queue.has_places());
+            if state.steps_left <= 0 || !is_first {
+                let waiter =
+                    Waiter { since: now, need: self.need, steps: self.steps, waker: context.waker().clone() };
+                state.queues[index].line(has_begun).insert(number, waiter);
+                self.waiting = Some((index, number));
                 let had_rounds = std::mem::replace(&mut state.has_rounds, true);
                 drop(state);
                 match had_rounds {
@@ -241,17 +261,18 @@ impl Ticket {
                 }
                 return Poll::Pending;
             }
-            state.give_step(queue, number, queries);
+            state.give_steps(self.need, self.steps, (!has_begun).then_some((number, now)));
         }
-        (self.waiting, self.paid, self.began) = (None, queries, self.began.or_else(|| Some(Instant::now())));
+        (self.waiting, self.is_paid, self.began) = (None, true, self.began.or(Some(now)));
         Poll::Ready(())
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let mut state = self.arrivals.0.state.lock();
-        let _waiter = self.waiting.and_then(|(queue, number)| state.queues[queue].waiting.remove(&number));
+        let (mut state, has_begun) = (self.arrivals.0.state.lock(), self.began.is_some());
+        let _waiter =
+            self.waiting.and_then(|(index, number)| state.queues[index].line(has_begun).remove(&number));
         let queue = &mut state.queues[self.need as usize];
         queue.places_taken -= self.places.and_then(|it| queue.under_way.remove(&it)).map_or(0, |it| it.1);
         let is_awaited = !queue.waiting.is_empty();
@@ -268,7 +289,7 @@ async fn run_rounds(inner: Arc<Inner>) {
     loop {
         let woken = {
             let mut state = inner.state.lock();
-            if state.queues.iter().all(|queue| queue.waiting.is_empty()) {
+            if state.queues.iter().all(|queue| queue.waiting.is_empty() && queue.begun.is_empty()) {
                 return state.has_rounds = false;
             }
             let woken = state.next_round(began.elapsed());
@@ -305,34 +326,43 @@ impl State {
         while self.steps_left > 0
             && let Some(index) = self.next_queue()
         {
-            let is_in_order = ![Need::Resume as usize, Need::Opening as usize].contains(&index);
-            let (number, waiter) = self.queues[index].take_next(is_in_order, now);
-            if index != BEGUN {
-                self.clock = self.clock.max(self.queues[index].due);
-                self.queues[index].due = self.clock + waiter.stride * waiter.queries as u64;
-            }
-            self.give_step(index, number, waiter.queries);
+            let queue = &mut self.queues[index];
+            let (waiter, number) = match queue.begun.pop_first() {
+                Some((_, waiter)) => (waiter, None),
+                None => {
+                    let (number, waiter) = queue.take_next(now);
+                    (waiter, Some((number, now)))
+                }
+            };
+            self.clock = self.clock.max(queue.due);
+            queue.due = self.clock + waiter.need.stride() * waiter.steps as u64;
+            self.give_steps(waiter.need, waiter.steps, number);
             woken.push(waiter.waker);
         }
         woken
     }
 
     fn next_queue(&self) -> Option<usize> {
-        let can_go =
-            |index: &usize| !self.queues[*index].waiting.is_empty() && self.queues[*index].has_places();
-        Some(BEGUN).filter(can_go).or_else(|| (0..BEGUN).filter(can_go).min_by_key(|it| self.queues[*it].due))
+        let can_go = |it: &Queue| !it.begun.is_empty() || !it.waiting.is_empty() && it.has_places();
+        (0..=LASTING).filter(|it| can_go(&self.queues[*it])).min_by_key(|it| self.queues[*it].due)
     }
 
-    fn give_step(&mut self, queue: usize, number: u64, queries: usize) {
-        self.steps_left -= queries as isize;
-        if queue < LASTING {
-            self.queues[queue].under_way.insert(number, (Instant::now(), queries));
-            self.queues[queue].places_taken += queries;
+    /// Work that begins with these steps has a number, and takes its places.
+    fn give_steps(&mut self, need: Need, steps: usize, beginning: Option<(u64, Instant)>) {
+        self.steps_left -= steps as isize;
+        if let Some((number, now)) = beginning {
+            let (queue, places) = (&mut self.queues[need as usize], steps * need.places());
+            queue.under_way.insert(number, (now, places));
+            queue.places_taken += places;
         }
     }
 }
 
 impl Queue {
+    fn line(&mut self, has_begun: bool) -> &mut BTreeMap<u64, Waiter> {
+        if has_begun { &mut self.begun } else { &mut self.waiting }
+    }
+
     fn has_places(&self) -> bool {
         self.places_taken < PLACES
     }
@@ -344,10 +374,13 @@ impl Queue {
         }
     }
 
-    fn take_next(&mut self, is_in_order: bool, now: Instant) -> (u64, Waiter) {
+    /// A takeover's clients are all connected and will all be served, so the one whose change is oldest goes first.
+    fn take_next(&mut self, now: Instant) -> (u64, Waiter) {
         self.served += 1;
-        let is_short = self.waiting.values().next().is_some_and(|oldest| now - oldest.since < PATIENCE);
-        let takes_oldest = is_in_order || is_short || self.served.is_multiple_of(OLDEST_EVERY);
+        let oldest = self.waiting.values().next().expect("somebody is waiting");
+        let is_in_order =
+            matches!(oldest.need, Need::Takeover | Need::Nothing) || now - oldest.since < PATIENCE;
+        let takes_oldest = is_in_order || self.served.is_multiple_of(OLDEST_EVERY);
         let next = if takes_oldest { self.waiting.pop_first() } else { self.waiting.pop_last() };
         next.expect("somebody is waiting")
     }

@@ -14,22 +14,22 @@ use crate::pages::NO_MEMORY;
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
 
-/// A new query takes as many places as this many that resume, since it also holds memory for its page.
-pub const OPENING_PLACES: usize = 2;
-
-/// Sends heartbeats meanwhile, since a client that gave up would only join the queue again. A channel whose queries are all
-/// new needs no ticket, as each of those gets its own.
-pub async fn take_turn(serve: &Serve, start: &mut ChannelStart, line: &Line) -> Option<Ticket> {
+/// Sends heartbeats meanwhile, since a client that gave up would only join the queue again. A channel that the worker has asked
+/// for has its ticket already. One whose queries are all new needs none, as each of those gets its own.
+pub async fn take_turn(
+    serve: &Serve,
+    (start, ticket): (&mut ChannelStart, Option<Box<Ticket>>),
+    line: &Line,
+) -> Option<Box<Ticket>> {
     let resuming = start.entries.iter().filter(|it| it.start.offset != Offset::Start).count();
-    let mut turn = pin!(serve.arrivals().enter(Need::Resume, Some(resuming).filter(|it| *it > 0)?));
-    loop {
-        // The client has had some silence before, and will have more before its first checkpoint.
-        if let Ok(ticket) = timeout(start.heartbeat / 2, &mut turn).await {
-            return Some(ticket);
-        }
+    let mut ticket =
+        ticket.or_else(|| (resuming > 0).then(|| serve.arrivals().queue(Need::Resume, resuming).into()))?;
+    // The client has had some silence before, and will have more before its first checkpoint.
+    while timeout(start.heartbeat / 2, ticket.await_step()).await.is_err() {
         let bytes = encode(&[NodeFrame::heartbeat()], start.encoding, &mut start.mark.gzip);
         line.write_now(Write { bytes, mark: start.mark, notes: Vec::new() });
     }
+    Some(ticket)
 }
 
 /// A query is not refused for the node's load, since its client would ask again over HTTP, on a new connection.
@@ -39,7 +39,7 @@ where
 {
     loop {
         serve.hears_log()?;
-        let mut ticket = serve.arrivals().enter(Need::Opening, OPENING_PLACES).await;
+        let mut ticket = serve.arrivals().enter(Need::Opening, 1).await;
         match ticket.run(pin!(open())).await {
             Err(problem) if problem == NO_MEMORY.into() => {}
             outcome => return outcome,

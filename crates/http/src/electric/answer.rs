@@ -16,7 +16,7 @@ use super::request::Mode;
 use super::shapes::{Shapes, ShapesMemory};
 use crate::access::warrant::Grant;
 use crate::admission::Admission;
-use crate::channel::queueing::{OPENING_PLACES, under};
+use crate::channel::queueing::under;
 use crate::link::line::Line;
 use crate::link::messages::{Head, Mark, Signal, Standing, Write};
 use crate::link::orders::{Order, Question};
@@ -102,7 +102,7 @@ async fn take_turn(serve: &Serve, offset: &Offset) -> Result<Option<Box<Ticket>>
     if *offset != Offset::Start {
         return Ok(None);
     }
-    let turn = Box::pin(timeout(QUEUE_TIME, serve.arrivals().enter(Need::Opening, OPENING_PLACES))).await;
+    let turn = Box::pin(timeout(QUEUE_TIME, serve.arrivals().enter(Need::Opening, 1))).await;
     turn.map(|ticket| Some(Box::new(ticket))).map_err(|_| {
         metrics::counter!("sharedview_queries_shed_total").increment(1);
         Problem::Unavailable("this node is too busy to begin another query")

@@ -77,7 +77,8 @@ impl Standby {
     /// It begins again after each order.
     async fn stand_by(&mut self, serve: &Serve, line: &Line) -> Infallible {
         if let Some(offer) = self.offer {
-            self.ticket = Some(Box::pin(self.accept(serve, offer)).await.into());
+            let ticket = Box::pin(self.accept(serve, offer)).await;
+            self.ticket.insert(ticket.into()).postpone();
             self.offer = None;
             line.signal(Signal::Ready);
             sleep(REVIEW_INTERVAL).await;

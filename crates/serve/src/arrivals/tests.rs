@@ -79,11 +79,11 @@ async fn work_that_comes_back_together_does_not_fill_a_round() {
     (0..100).for_each(|_| openings.add(&arrivals, async {}));
     sleep(Duration::from_secs(1)).await;
     let answer = Instant::now() + 50 * MILLISECOND;
-    (0..500).for_each(|_| openings.add(&arrivals, tokio::time::sleep_until(answer)));
+    (0..250).for_each(|_| openings.add(&arrivals, tokio::time::sleep_until(answer)));
     tokio::time::sleep_until(answer - MILLISECOND).await;
     work(MILLISECOND);
     let mut rounds = Vec::new();
-    while openings.waits.lock().len() < 600 {
+    while openings.waits.lock().len() < 350 {
         let began = Instant::now();
         yield_now().await;
         rounds.push(began.elapsed());
@@ -119,7 +119,7 @@ async fn queries_that_wait_for_a_locked_table_are_bounded_and_soon_let_others_pa
         });
     }
     sleep(BRIEF / 2).await;
-    assert_eq!(begun.load(Relaxed), PLACES);
+    assert_eq!(begun.load(Relaxed), PLACES / Need::Opening.places());
     openings.add(&arrivals, async {});
     sleep(BRIEF).await;
     assert_eq!(openings.waits.lock().len(), 1);
