@@ -12,6 +12,7 @@ mod process;
 #[cfg(test)]
 mod reference;
 mod roles;
+mod saturation;
 mod serve;
 mod shapes;
 mod standby;

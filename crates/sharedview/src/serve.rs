@@ -22,7 +22,7 @@ use crate::process::DirectoryLock;
 use crate::roles::{Roles, http_config, serve_config};
 use crate::shapes::keeper::Keeper;
 use crate::shapes::{instructions, record};
-use crate::{data_directory, dev, environment, process, standby, status, telemetry};
+use crate::{data_directory, dev, environment, process, saturation, standby, status, telemetry};
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
     telemetry::start_logs(&arguments.log, arguments.log_format)?;
@@ -67,6 +67,7 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
 
     let before_start = Mutex::new(Health::Waiting("starting".into()));
     let node = Arc::new(Node { running: OnceLock::new(), before_start, metrics, shapes });
+    tokio::spawn(saturation::report(node.clone()));
     if node.shapes.is_none() && !arguments.is_dev {
         instructions::ignore_hangups()?;
     }

@@ -92,6 +92,8 @@ pub enum Count {
     SleeperRefetches,
     FailoverRefetches,
     Retries,
+    /// Those that followed the loss or the refusal of a channel that had a member.
+    LostChannels,
     Violations,
 }
 

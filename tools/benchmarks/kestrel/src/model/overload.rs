@@ -17,6 +17,10 @@ pub enum Overload {
     SlowNode,
     /// One serve node is down from the start, and then comes back. It needs edges.
     NewNode,
+    /// The same for an edge.
+    NewEdge,
+    /// Postgres is down for 60 s, and nothing is written. It needs `--mix screens`, and cannot use the log producer.
+    Outage,
 }
 
 impl Overload {
@@ -36,7 +40,9 @@ impl Overload {
             Overload::Commits | Overload::Surge => 10..30,
             Overload::Cores => 10..20,
             Overload::SlowNode => 10..u32::MAX,
-            Overload::NewNode => 0..10,
+            Overload::NewNode | Overload::NewEdge => 0..10,
+            // The writes end a second before Postgres does, and begin a second after it.
+            Overload::Outage => 10..72,
         }
     }
 
@@ -47,7 +53,8 @@ impl Overload {
             Overload::Commits | Overload::Cores => end + 30,
             Overload::Surge => end + 10,
             Overload::SlowNode => start + 15,
-            Overload::NewNode => end + 60,
+            Overload::NewNode | Overload::NewEdge => end + 60,
+            Overload::Outage => end - 1 + 15,
         }
     }
 

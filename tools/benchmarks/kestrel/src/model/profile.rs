@@ -129,8 +129,11 @@ impl Profile {
 
     /// How many commits are due in a second of the measured run.
     pub fn commits_in(&self, second: u32) -> u32 {
-        let surges = matches!(self.overload_in(second), Some(Overload::Commits | Overload::Surge));
-        self.commits_per_second * if surges { Overload::TIMES } else { 1 }
+        match self.overload_in(second) {
+            Some(Overload::Commits | Overload::Surge) => self.commits_per_second * Overload::TIMES,
+            Some(Overload::Outage) => 0,
+            _ => self.commits_per_second,
+        }
     }
 
     /// The overload that is on in a second of the measured run.

@@ -377,6 +377,10 @@ impl Iterator for Traffic<'_> {
         let usual =
             (measured.map_or(profile.commits_per_second, |it| profile.commits_in(it)), profile.concerned);
         let (rate, share) = phase.map_or(usual, |phase| phase.writes(profile));
+        if rate == 0 && phase.is_none() {
+            self.second += 1;
+            return self.next();
+        }
         let rate = i64::from(rate);
         let due = self.start + self.second * SECOND + self.count * SECOND / rate;
         if self.count == 0 && phase.is_none() {

@@ -119,6 +119,9 @@ impl Person {
             let Err(error) = self.converse(socket).await;
             *socket = None;
             crowd.shared.complain(Count::Retries, format!("{error:#}"));
+            if self.screen.queries.iter().any(Held::is_member) {
+                crowd.shared.count(Count::LostChannels);
+            }
             failures = if self.behind.is_some() { failures + 1 } else { 1 };
             self.fall_behind(Cause::CutOff { node: self.node as u16 });
             let (nodes, roll) =

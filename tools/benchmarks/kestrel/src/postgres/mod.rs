@@ -21,6 +21,7 @@ use sv_testbed::{Postgres, PostgresOptions, Scratch, free_port};
 use self::kept::Kept;
 use self::writer::Writer;
 use crate::model::maintenance::original_columns;
+use crate::model::overload::Overload;
 use crate::model::task::{Cells, Digest};
 use crate::model::world::World;
 use crate::people::query::Query;
@@ -133,7 +134,9 @@ impl Database {
         }
         let url = server.url();
         let mut writers = try_join_all((0..=connections).map(|_| Writer::connect(&url))).await?;
-        writers.iter_mut().for_each(|writer| writer.standby_url = other.as_ref().map(once_promoted));
+        let next_url =
+            other.as_ref().map(once_promoted).or((profile.overload == Some(Overload::Outage)).then_some(url));
+        writers.iter_mut().for_each(|writer| writer.standby_url = next_url.clone());
         Ok(Database {
             server,
             other,
@@ -162,6 +165,15 @@ impl Database {
         self.server.synchronize_with(&[standby]).await
     }
 
+    /// Stops the primary cleanly, or starts it again.
+    pub async fn set_running(&mut self, is_running: bool) -> Result<()> {
+        if is_running {
+            return self.server.restart().await;
+        }
+        self.server.stop().await;
+        Ok(())
+    }
+
     /// Crashes the primary, and returns once its standby accepts writes.
     pub async fn promote_standby(&mut self) -> Result<()> {
         let standby =
@@ -180,7 +192,7 @@ impl Database {
         until: Deadline,
     ) -> impl Future<Output = Result<History>> + use<> {
         let (url, port, writers) = (self.server.url(), self.server.port(), self.writers.clone());
-        let standby_url = self.other.as_ref().map(once_promoted);
+        let standby_url = writers[0].standby_url.clone();
         async move {
             let maintaining =
                 maintenance::maintain(&url, port, load.clone(), from + load.profile.lead_in(), &until);

@@ -1,8 +1,8 @@
 //! What must hold while an overload lasts. From its end on, the usual gates apply.
 
-use super::Results;
 use super::check::{Check, at_least, at_most};
 use super::timed::SLOWEST;
+use super::{Results, Sample};
 use crate::client::records::{Cause, Count};
 use crate::model::overload::Overload;
 use crate::model::profile::SECOND;
@@ -14,13 +14,18 @@ const FAIR_SHARE: f64 = 0.8;
 pub fn meanwhile(results: &Results, overload: Overload) -> Vec<Check> {
     match overload {
         Overload::Surge => goodput(results),
-        Overload::NewNode => {
+        Overload::NewNode | Overload::NewEdge => {
             let mut times = results.timings.during(overload.seconds().end.into()..i64::MAX);
             results.timings.storms.0.values().for_each(|storm| times.merge(storm));
             vec![
                 at_most("slowest delivery meanwhile, ms", times.whole.quantile(1.0), SLOWEST),
-                at_least("its share of what the edges are sent", results.new_nodes_share, FAIR_SHARE),
+                at_least("its share of what its role sends", results.new_nodes_share, FAIR_SHARE),
             ]
+        }
+        Overload::Outage => {
+            let lost = |sample: Option<&Sample>| sample.map(|it| it.progress.get(Count::LostChannels) as f64);
+            let during = lost(results.samples.last()).zip(lost(results.samples.first()));
+            vec![at_most("channels that were lost or refused", during.map(|(last, first)| last - first), 0.0)]
         }
         Overload::Commits | Overload::Cores | Overload::SlowNode => Vec::new(),
     }

@@ -190,24 +190,30 @@ impl Stage {
         }
     }
 
-    /// Does what an overload needs done in this second. `relayed` keeps what each serve node had sent to the edges 5 s before
+    /// Does what an overload needs done in this second. `relayed` keeps what each node had sent 5 s before
     /// a new one must have its share, and when that is due the share is returned.
     async fn conduct_overload(&mut self, second: u32, relayed: &mut Vec<f64>) -> Result<Option<f64>> {
         match self.load.profile.overload {
             Some(it @ Overload::Surge) if [it.seconds().start, it.seconds().end].contains(&second) => {
                 self.tell_workers(&Request::Surge(second == it.seconds().start)).await;
             }
-            Some(it @ Overload::NewNode) if second == it.seconds().end => {
-                self.deployment.serve.last_mut().context("there is no serve node")?.respawn()?;
+            Some(it @ (Overload::NewNode | Overload::NewEdge)) if second == it.seconds().end => {
+                self.deployment.newcomer(it).context("there is no such node")?.respawn()?;
             }
-            Some(it @ Overload::NewNode) if second + 5 == it.recovered_by() => {
-                *relayed = self.deployment.relayed_bytes().await;
+            Some(it @ (Overload::NewNode | Overload::NewEdge)) if second + 5 == it.recovered_by() => {
+                *relayed = self.deployment.sent_by_role_of(it).await;
             }
-            Some(it @ Overload::NewNode) if second == it.recovered_by() => {
-                let later = self.deployment.relayed_bytes().await;
+            Some(it @ (Overload::NewNode | Overload::NewEdge)) if second == it.recovered_by() => {
+                let later = self.deployment.sent_by_role_of(it).await;
                 let sent = Vec::from_iter(later.iter().zip(relayed).map(|(later, earlier)| later - *earlier));
                 let mean = sent.iter().sum::<f64>() / sent.len() as f64;
                 return Ok(sent.last().filter(|_| mean > 0.0).map(|last| last / mean));
+            }
+            Some(it @ Overload::Outage)
+                if [it.seconds().start + 1, it.seconds().end - 1].contains(&second) =>
+            {
+                let database = self.database.as_mut().context("an outage needs Postgres")?;
+                database.set_running(second > it.seconds().start + 1).await?;
             }
             _ => {}
         }

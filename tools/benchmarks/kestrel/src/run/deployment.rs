@@ -13,6 +13,7 @@ use super::options::Options;
 use crate::client::http::{Connection, escape};
 use crate::client::tls::{Tls, trusting};
 use crate::client::worker::MOST_SOCKETS;
+use crate::model::overload::Overload;
 use crate::people::credentials::Credentials;
 use crate::report::Counters;
 
@@ -120,6 +121,26 @@ impl Deployment {
         Ok(deployment)
     }
 
+    /// Stops any node that the overload adds later.
+    pub fn prepare_for(&mut self, overload: Option<Overload>) -> Result<()> {
+        if let Some(overload @ (Overload::SlowNode | Overload::NewNode | Overload::NewEdge)) = overload {
+            let is_edge = overload == Overload::NewEdge;
+            ensure!(
+                self.edge.len() > usize::from(is_edge) && (is_edge || self.serve.len() > 1),
+                "this overload needs two nodes of its role, and edges: give --edges"
+            );
+            self.newcomer(overload)
+                .filter(|_| overload != Overload::SlowNode)
+                .into_iter()
+                .for_each(Engine::kill);
+        }
+        Ok(())
+    }
+
+    pub fn newcomer(&mut self, overload: Overload) -> Option<&mut Engine> {
+        if overload == Overload::NewEdge { self.edge.last_mut() } else { self.serve.last_mut() }
+    }
+
     /// The processes of [`Deployment::nodes`].
     pub fn with_clients(&self) -> &[Engine] {
         if self.edge.is_empty() { &self.serve } else { &self.edge }
@@ -199,10 +220,14 @@ impl Deployment {
         join_all(self.nodes.iter().copied().chain(others).map(scrape)).await
     }
 
-    /// What each serve node has sent to the edges, or nothing if one of them does not answer.
-    pub async fn relayed_bytes(&self) -> Vec<f64> {
-        let nodes = self.counters().await.into_iter().skip(self.nodes.len()).take(self.serve.len());
-        let sent = |node: Counters| node.get("sharedview_relayed_bytes_total").copied().unwrap_or(0.0);
+    /// What each node of the newcomer's role has sent so far, or nothing if one of them does not answer.
+    pub async fn sent_by_role_of(&self, overload: Overload) -> Vec<f64> {
+        let (before, count, counter) = match overload {
+            Overload::NewEdge => (0, self.edge.len(), "sharedview_relayed_writes_total"),
+            _ => (self.nodes.len(), self.serve.len(), "sharedview_relayed_bytes_total"),
+        };
+        let nodes = self.counters().await.into_iter().skip(before).take(count);
+        let sent = |node: Counters| node.get(counter).copied().unwrap_or(0.0);
         nodes.map(|node| node.map(sent)).collect::<Option<_>>().unwrap_or_default()
     }
 

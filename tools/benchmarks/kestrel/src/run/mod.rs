@@ -120,9 +120,11 @@ impl Stage {
             Fault::SECONDS
         );
         ensure!(
-            options.overload != Some(Overload::Surge) || options.profile().mix.screens,
-            "`--overload surge` needs `--mix screens`"
+            !matches!(options.overload, Some(Overload::Surge | Overload::Outage))
+                || options.profile().mix.screens,
+            "this overload needs `--mix screens`"
         );
+        ensure!(options.overload != Some(Overload::Outage) || !has_producer, "an outage needs Postgres");
         if options.profile().mix.screens {
             ensure!(options.mix.len() == 1, "`screens` cannot be named with another mix");
             let secret = options.hosts.secret.as_ref().context("`screens` needs the nodes' --secret")?;
@@ -163,15 +165,7 @@ impl Stage {
         if let Some(database) = &stage.database {
             database.synchronize_standby().await?;
         }
-        if let Some(overload @ (Overload::SlowNode | Overload::NewNode)) = stage.options.overload {
-            let Deployment { serve, edge, .. } = &mut stage.deployment;
-            let ([_, .., last], false) = (&mut serve[..], edge.is_empty()) else {
-                bail!("this overload needs two serve nodes behind edges: give --edges")
-            };
-            if overload == Overload::NewNode {
-                last.kill();
-            }
-        }
+        stage.deployment.prepare_for(stage.options.overload)?;
         stage.say(format!("{} nodes are ready for clients", stage.deployment.nodes.len()));
         Ok(stage)
     }
