@@ -33,7 +33,7 @@ const EASY_LAG: Duration = Duration::from_millis(500);
 const STEP_TIMES: [Duration; 2] = [Duration::from_micros(8), Duration::from_millis(100)];
 /// So many queries of each need may be under way on a thread. That bounds what they have left to the engine and the store,
 /// and is enough to keep a worker busy while a busy edge takes 50 ms to send them.
-const PLACES: usize = 2048;
+pub(crate) const PLACES: usize = 2048;
 /// Work that lasts longer, as when a table is locked, gives up its places and no longer goes first.
 const BRIEF: Duration = Duration::from_millis(250);
 /// Once a client has waited this long, the newest go first, but for one in so many. In order, all would be late.
@@ -109,6 +109,7 @@ struct Queue {
     begun: BTreeMap<u64, Waiter>,
     /// When each that has places began, and how many it has.
     under_way: BTreeMap<u64, (Instant, usize)>,
+    places: usize,
     places_taken: usize,
     due: u64,
     served: u64,
@@ -124,7 +125,12 @@ struct Waiter {
 impl Arrivals {
     /// For a runtime with so many threads.
     pub fn new(threads: usize) -> Arrivals {
-        let state = State { threads: threads as u32, step_time: STEP_TIMES[0], ..State::default() };
+        Arrivals::with_places(threads, PLACES)
+    }
+
+    pub(crate) fn with_places(threads: usize, places: usize) -> Arrivals {
+        let mut state = State { threads: threads as u32, step_time: STEP_TIMES[0], ..State::default() };
+        state.queues.iter_mut().for_each(|queue| queue.places = places);
         let inner = Inner { state: Mutex::new(state), has_changed: Notify::new(), expected: Arc::default() };
         Arrivals(Arc::new(inner))
     }
@@ -271,12 +277,15 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         let (mut state, has_begun) = (self.arrivals.0.state.lock(), self.began.is_some());
-        let _waiter =
+        let waiter =
             self.waiting.and_then(|(index, number)| state.queues[index].line(has_begun).remove(&number));
         let queue = &mut state.queues[self.need as usize];
         queue.places_taken -= self.places.and_then(|it| queue.under_way.remove(&it)).map_or(0, |it| it.1);
         let is_awaited = !queue.waiting.is_empty();
         drop(state);
+        if waiter.is_some() && !has_begun {
+            metrics::counter!("sharedview_queue_departures_total").increment(1);
+        }
         if is_awaited {
             self.arrivals.0.has_changed.notify_one();
         }
@@ -364,7 +373,7 @@ impl Queue {
     }
 
     fn has_places(&self) -> bool {
-        self.places_taken < PLACES
+        self.places_taken < self.places
     }
 
     fn take_back_places(&mut self, now: Instant, age: Duration) {

@@ -66,6 +66,8 @@ pub struct Config {
     /// Another worker is started once each of `n` has `n` times this many subscriptions, up to three times, or has long been
     /// busy for half of its time. Narrowed queries count for a tenth each, with those that it stands by for.
     pub worker_queries: usize,
+    /// How many queries of each [need](crate::Need) a worker may be taking on at once. Tests lower it, to have clients wait.
+    pub arriving_queries: usize,
     /// Whether each worker has a thread. By default all are tasks of the caller's runtime, which a test with a paused clock
     /// needs. A real node has [`Config::with_workers`].
     pub has_threads: bool,
@@ -99,6 +101,8 @@ impl Default for Config {
             tuning,
             workers: 1,
             worker_queries: 4000,
+            worker_queries: 3000,
+            arriving_queries: crate::arrivals::PLACES,
             has_threads: false,
         }
     }

@@ -92,6 +92,7 @@ impl Front {
             watches: Default::default(),
             lenses: Commons::new(config.account.clone()),
             channels: AtomicU64::new(0),
+            arrivals: Arrivals::with_places(1, config.arriving_queries),
             common,
             registry: RwLock::default(),
             progress: watch::Sender::new(None),
@@ -101,7 +102,6 @@ impl Front {
             has_arrival: AtomicBool::new(false),
             lacked_room: Mutex::default(),
             named_shapes: NamedShapes::default(),
-            arrivals: Arrivals::new(1),
             encoders: Arc::new(Semaphore::new(CONCURRENT_ENCODERS)),
         }
     }

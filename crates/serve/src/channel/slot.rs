@@ -246,11 +246,15 @@ impl<S: ChannelShape> Slot<S> {
             Source::Admission(admission) => {
                 let Admitted { handle, feed, first, earliest } = ready!(admission.poll_unpin(context))?;
                 let handle = self.shape.prolong(handle);
-                let is_new = self.handle.replace(handle) != Some(handle);
+                let former = self.handle.replace(handle);
                 if self.standing == Standing::Joining {
                     self.earliest = earliest;
-                } else if is_new {
+                } else if former != Some(handle) {
                     self.note_new_handle();
+                    // The client's handle is not good beyond its incarnation, so no checkpoint may come without this one.
+                    if former.is_some_and(|it| it.incarnation != handle.incarnation) {
+                        self.standing = Standing::Unannounced;
+                    }
                 }
                 self.listener = Some(feed.listen(wakeup));
                 self.keep(feed, first);

@@ -182,6 +182,7 @@ fn serve_config(random: &mut StdRng, retention: Duration, tuning: sv_serve::Tuni
         recent_commits: sized(random, 2, 12),
         tuning,
         workers: [1, 2, 4, 4][random.clone().random_range(0..4)],
+        arriving_queries: [8, 32, 2048][random.clone().random_range(0..3)],
         worker_queries: random.clone().random_range(0..2),
         ..Default::default()
     }

@@ -24,6 +24,7 @@ fn nor_for_users_who_narrow_named_shapes() {
     {
         assert!(round.counts[&format!("simulation_{name}")].0 > 0, "{name}");
     }
+    assert!(round.counts["sharedview_queue_departures_total"].0 > 0, "no client has left the queue");
 }
 
 #[test]
