@@ -30,7 +30,8 @@ async fn a_late_node_refuses_the_first_syncs_that_it_has_no_time_for_before_it_p
     let is_refusal =
         |it: &&hyper::Response<_>| it.status() == 503 && it.headers().contains_key("retry-after");
     let refused = synced.iter().filter(is_refusal).count();
-    assert!((200..300).contains(&refused) && resumed.status() == 200, "{refused} were refused");
+    // It begins one in each slice, which is 125 in the time that they wait.
+    assert!((170..300).contains(&refused) && resumed.status() == 200, "{refused} were refused");
     assert_eq!(serve.status().subscriptions, 1001 + 300 - refused);
 
     pass_time(&world, 1).await;
