@@ -101,7 +101,6 @@ impl Default for Config {
             tuning,
             workers: 1,
             worker_queries: 4000,
-            worker_queries: 3000,
             arriving_queries: crate::arrivals::PLACES,
             has_threads: false,
         }

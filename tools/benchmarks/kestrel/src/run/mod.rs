@@ -17,7 +17,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use sv_testbed::{Process, Scratch};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
