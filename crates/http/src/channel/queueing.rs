@@ -46,11 +46,3 @@ where
         }
     }
 }
-
-/// Runs the work in the ticket's steps, if there is one.
-pub async fn under<F: Future>(ticket: &mut Option<Box<Ticket>>, work: F) -> F::Output {
-    match ticket {
-        Some(ticket) => ticket.run(work).await,
-        None => work.await,
-    }
-}

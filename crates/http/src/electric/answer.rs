@@ -16,7 +16,6 @@ use super::request::Mode;
 use super::shapes::{Shapes, ShapesMemory};
 use crate::access::warrant::Grant;
 use crate::admission::Admission;
-use crate::channel::queueing::under;
 use crate::link::line::Line;
 use crate::link::messages::{Head, Mark, Signal, Standing, Write};
 use crate::link::orders::{Order, Question};
@@ -74,7 +73,8 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
     let (shape, continuation) = (&warrant.shape, &*continuation);
     let answer = || shapes.answer(shape, continuation, grant.as_ref());
     let answered = match take_turn(&shapes.serve, &continuation.offset).await {
-        Ok(mut ticket) => under(&mut ticket, pin!(shapes.serve.replanning(answer))).await,
+        Ok(Some(mut ticket)) => ticket.run(pin!(shapes.serve.replanning(answer))).await,
+        Ok(None) => shapes.serve.replanning(answer).await,
         Err(problem) => Err(problem),
     };
     let mut response = match answered {
