@@ -17,6 +17,7 @@ use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use sv_model::{Position, Row};
 use sv_ports::{Cursor, Reserved, Room, Tab};
+use sv_query::Plan;
 use sv_serve::{Refusal, Subscription, SyncPage};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -34,6 +35,9 @@ const QUEUE_TIME: Duration = Duration::from_secs(5);
 const SLOW: Duration = Duration::from_secs(1);
 pub const NO_MEMORY: Refusal = Refusal::Unavailable("too many first syncs are under way");
 const CHANGED: Refusal = Refusal::Unavailable("the page has changed since it was first read");
+/// About what a message adds to its row, and to each column.
+const MESSAGE_BYTES: usize = 192;
+const COLUMN_BYTES: usize = 16;
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct PageMemory {
@@ -111,6 +115,12 @@ impl BufferedRows {
     /// Their memory stays reserved until this is dropped.
     pub fn drain(&mut self) -> impl Iterator<Item = Row> {
         self.rows.by_ref()
+    }
+
+    /// About the length of their messages, up to that of a piece.
+    pub fn text_bytes(&self, plan: &Plan) -> usize {
+        let (rows, fixed) = (self.rows.as_slice(), MESSAGE_BYTES + COLUMN_BYTES * plan.columns.len());
+        rows.iter().map(|row| fixed + row.encoded().len()).sum::<usize>().min(PIECE_BYTES)
     }
 
     /// Returns whether all the rows have gone into the framer without filling its piece.

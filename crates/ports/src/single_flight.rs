@@ -73,6 +73,8 @@ struct Schedule {
     saved: Duration,
     /// The whole interval follows a reading that this many callers shared, and less follows one that fewer did.
     crowd: u32,
+    /// So many of a reading's callers do not count.
+    free: u32,
     /// How many have called since the latest reading began.
     callers: AtomicU32,
     /// The number of the latest reading that has begun.
@@ -91,18 +93,23 @@ impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
     /// The pause after a reading is in proportion to the callers that shared it, and reaches the interval with `crowd`
     /// of them. A lone caller so hardly waits.
     pub fn for_crowd(interval: Duration, crowd: u32) -> SharedReading<T> {
-        SharedReading::with(interval, crowd, Duration::ZERO)
+        SharedReading::with(interval, (crowd, 0), Duration::ZERO)
+    }
+
+    /// The same with no pause after a reading that nobody has shared, so that a caller who asks again and again never waits.
+    pub fn once_shared(interval: Duration, crowd: u32) -> SharedReading<T> {
+        SharedReading::with(interval, (crowd - 1, 1), Duration::ZERO)
     }
 
     /// It keeps to the interval on average. After a quiet time, so many readings follow each other without a pause.
     pub fn with_bursts(interval: Duration, readings: u32) -> SharedReading<T> {
-        SharedReading::with(interval, 1, interval * readings)
+        SharedReading::with(interval, (1, 0), interval * readings)
     }
 
-    fn with(interval: Duration, crowd: u32, saved: Duration) -> SharedReading<T> {
+    fn with(interval: Duration, (crowd, free): (u32, u32), saved: Duration) -> SharedReading<T> {
         let (callers, begun) = Default::default();
         let (next_at, at_once) = (Instant::now().into(), tokio::sync::Semaphore::new(1));
-        let schedule = Schedule { interval, saved, crowd, callers, begun, next_at, at_once };
+        let schedule = Schedule { interval, saved, crowd, free, callers, begun, next_at, at_once };
         SharedReading { readings: SingleFlight::default(), schedule: Arc::new(schedule) }
     }
 
@@ -124,7 +131,8 @@ impl<T: Clone + Send + Sync + 'static> SharedReading<T> {
             if *next_at > Instant::now() + schedule.saved {
                 sleep_until(*next_at - schedule.saved).await;
             }
-            let callers = schedule.callers.swap(0, Ordering::Relaxed).clamp(1, schedule.crowd);
+            let callers =
+                (schedule.callers.swap(0, Ordering::Relaxed).max(1) - schedule.free).min(schedule.crowd);
             *next_at = Instant::now().max(*next_at) + schedule.interval * callers / schedule.crowd;
             schedule.begun.fetch_max(number, Ordering::SeqCst);
             drop(next_at);

@@ -22,7 +22,7 @@ const CONCURRENT_PATH_CHANGES: usize = 4;
 const CONCURRENT_LONG_FILTERS: usize = 2;
 /// Every new stream waits for a reading of the source's head, which costs several processes more than the stream's first
 /// rows do. So a node that has this many waiting for each reading leaves this long between two.
-const HEAD_CROWD: u32 = 6;
+const HEAD_CROWD: u32 = 3;
 const HEAD_INTERVAL: Duration = Duration::from_millis(12);
 /// The memory for the large rows that have been read for first syncs, and that an engine has not finished with.
 pub(crate) const LARGE_ROWS_BYTES: usize = 256 << 20;
@@ -67,7 +67,7 @@ impl Common {
             log,
             store,
             ingest,
-            source_head: SharedReading::for_crowd(HEAD_INTERVAL, HEAD_CROWD),
+            source_head: SharedReading::once_shared(HEAD_INTERVAL, HEAD_CROWD),
             head_of_primary: SharedReading::in_front_of(sv_ports::PRIMARY_CHECK_INTERVAL),
             source_snapshot: SharedReading::new(Duration::ZERO),
             column_leases: ColumnLeases::default(),

@@ -15,6 +15,8 @@ pub(crate) struct Form {
     pub plan: Arc<Plan>,
     /// Why its queries must be planned again, once they must.
     pub ended: OnceLock<Refusal>,
+    /// The other copy of the plan that was last found to be the same, since a template is made anew with each catalog.
+    copy: Mutex<Weak<Plan>>,
 }
 
 #[derive(Default)]
@@ -24,7 +26,14 @@ impl Forms {
     /// The caller must then check that the catalog is still the one that the plan was made against.
     pub fn share(&self, plan: Arc<Plan>) -> Arc<Form> {
         let mut all = self.0.lock();
-        let is_same = |form: &Arc<Form>| Arc::ptr_eq(&form.plan, &plan) || form.plan.is_same_as(&plan);
+        let is_same = |form: &Arc<Form>| {
+            let copy = &mut *form.copy.lock();
+            let is_same = copy.as_ptr() == Arc::as_ptr(&plan) || form.plan.is_same_as(&plan);
+            if is_same {
+                *copy = Arc::downgrade(&plan);
+            }
+            is_same
+        };
         let mut name = plan.digest;
         // Plans with one digest are nearly always the same. Any other takes the next free name.
         while let Some(form) = all.get(&name).and_then(Weak::upgrade) {
@@ -36,7 +45,7 @@ impl Forms {
         if all.len().is_power_of_two() {
             all.retain(|_, form| form.strong_count() > 0);
         }
-        let form = Arc::new(Form { plan, ended: OnceLock::new() });
+        let form = Arc::new(Form { plan, ended: OnceLock::new(), copy: Mutex::default() });
         all.insert(name, Arc::downgrade(&form));
         form
     }

@@ -44,18 +44,7 @@ impl Holder {
     /// The user is known only if the proxy asks for tickets. Without one, a handle still proves that the proxy allowed
     /// this very query to somebody at its start.
     pub fn behind_proxy(cipher: &Cipher, shape: &Shape, user: Option<&str>) -> Holder {
-        let key = cipher.sign(&("shape", shape.filter.as_deref().map(str::trim_ascii), &shape.params));
-        // A client writes part of a narrowed query, so it could make that query's short hash equal another's. Nor may a
-        // window that a shape imposes pass for one that its client chose.
-        let key = shape.narrowing.as_ref().map_or(key, |it| {
-            cipher.sign(&("narrowed", key, &shape.table, &shape.columns, &it.filter, &it.params))
-        });
-        let key = shape.joined().fold(key, |key, (name, Joined { shape, .. })| {
-            cipher.sign(&("joined", key, name, &shape.table, Holder::behind_proxy(cipher, shape, None).key))
-        });
-        let key = shape.relations.iter().fold(key, |key, Related { link, shape }| {
-            cipher.sign(&("related", key, link, &shape.table, Holder::behind_proxy(cipher, shape, None).key))
-        });
+        let key = key_of(cipher, shape);
         let user = user.map_or(NOBODY, |user| number(cipher.sign(&("user", user))) | 1);
         Holder {
             key,
@@ -204,6 +193,21 @@ impl Holder {
 /// [`Holder::seal`]. A response that shared caches may keep has no holder, since its clients must all get one handle.
 pub fn sealed(holder: Option<&Holder>, handle: Handle, start: Position) -> Handle {
     holder.map_or(Handle { seal: None, ..handle }, |holder| holder.seal(handle, start))
+}
+
+fn key_of(cipher: &Cipher, shape: &Shape) -> [u8; 32] {
+    let key = cipher.sign(&("shape", shape.filter.as_deref().map(str::trim_ascii), &shape.params));
+    // A client writes part of a narrowed query, so it could make that query's short hash equal another's. Nor may a
+    // window that a shape imposes pass for one that its client chose.
+    let key = shape.narrowing.as_ref().map_or(key, |it| {
+        cipher.sign(&("narrowed", key, &shape.table, &shape.columns, &it.filter, &it.params))
+    });
+    let key = shape.joined().fold(key, |key, (name, Joined { shape, .. })| {
+        cipher.sign(&("joined", key, name, &shape.table, key_of(cipher, shape)))
+    });
+    shape.relations.iter().fold(key, |key, Related { link, shape }| {
+        cipher.sign(&("related", key, link, &shape.table, key_of(cipher, shape)))
+    })
 }
 
 fn number(hash: [u8; 32]) -> u64 {

@@ -41,7 +41,7 @@ impl<S> Warrant<S> {
         let (user, shape) = (quotas.user_with(holder.user(), budgets)?, ShapeId(holder.shape()));
         let metered = is_metered.then_some(shape);
         let (max_offset_age, time_filter) = (budgets.max_offset_age, OnceLock::new());
-        Ok(Some(Grant { expiry, holder, user, metered, max_offset_age, time_filter }))
+        Ok(Some(Grant { expiry, user, metered, max_offset_age, time_filter }))
     }
 }
 
@@ -69,7 +69,6 @@ impl Warrant {
 /// A [`Bearer`] as its worker knows it.
 pub struct Grant {
     pub expiry: Instant,
-    pub holder: Holder,
     pub user: Arc<User>,
     /// Set if its reads may count against the user's budget.
     pub metered: Option<ShapeId>,

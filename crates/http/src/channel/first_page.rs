@@ -21,6 +21,8 @@ use crate::transport::problem::Problem;
 
 /// A channel holds at most this many pages, of at most one piece each. So they hardly delay its other shapes' changes.
 pub const MOST_OPENING: usize = 32;
+/// Room for what comes before the messages in a page's frame, so that they usually stay in their buffer.
+const START_BYTES: usize = 2 << 10;
 
 pub fn use_http() -> Problem {
     Problem::other(StatusCode::PAYLOAD_TOO_LARGE, "sync this shape over HTTP, and then add it")
@@ -65,7 +67,8 @@ impl FirstPage {
             };
             let (handle, offset) =
                 (sealed(holder, handle, at), Offset::Through(at).text(subscription.witness(at).await?));
-            let frame = NodeFrame::page(self.id, (handle, &offset), (shape, subscription.plan()), &messages);
+            let frame =
+                NodeFrame::page(self.id, (handle, &offset), (shape, subscription.plan()), messages.into());
             Ok(Some((frame, Admitted::new(subscription, shape, handle, at).await?)))
         };
         let (frame, admitted) = asked.admit(client, respond).await?.ok_or_else(use_http)?;
@@ -80,6 +83,8 @@ async fn encode(
     meter: Option<Arc<Meter>>,
 ) -> Result<Option<(Position, bytes::Bytes)>, Refusal> {
     let (rows, None) = reader.read(meter).await? else { return Ok(None) };
-    let (at, mut framer) = (rows.at, Framer::new(reader.subscription.plan(), Format::Array));
+    let (at, plan) = (rows.at, reader.subscription.plan());
+    let text = Vec::with_capacity(START_BYTES + rows.text_bytes(plan));
+    let mut framer = Framer::new(plan, Format::Array).writing_to(text);
     Ok(rows.encode_if_few(&mut framer).then(|| (at, framer.finish(None))))
 }

@@ -200,15 +200,18 @@ impl NodeFrame {
         id: ShapeId,
         (handle, offset): (Handle, &str),
         (shape, plan): (&Shape, &Arc<Plan>),
-        messages: &[u8],
+        mut messages: Vec<u8>,
     ) -> NodeFrame {
         let (handle, schema) = (
             handle::text(handle),
             with_rule(Layout::of(plan).schema.get_or_init(|| schema(plan, true)), shape, plan),
         );
-        let start =
-            format!(r#"{{"type":"page","id":{id},"handle":"{handle}","offset":"{offset}","schema":{schema}"#);
-        NodeFrame::Text([start.as_bytes(), br#","messages":"#, messages, b"}"].concat())
+        let start = format!(
+            r#"{{"type":"page","id":{id},"handle":"{handle}","offset":"{offset}","schema":{schema},"messages":"#
+        );
+        messages.splice(..0, start.into_bytes());
+        messages.push(b'}');
+        NodeFrame::Text(messages)
     }
 
     pub fn heartbeat() -> NodeFrame {

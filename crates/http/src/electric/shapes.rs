@@ -271,11 +271,11 @@ impl Shapes {
         };
         // A receipt is good for one offset and is renewed only by getting further. A comparison can go round for ever.
         let is_on_its_way = !up_to_date && offset != continuation.offset && continuation.comparison.is_none();
-        if let Some(grant) = grant
+        if let Some((grant, holder)) = grant.zip(holder)
             && is_on_its_way
             && grant.max_offset_age.is_some()
         {
-            handle = grant.holder.with_receipt(handle, &offset);
+            handle = holder.with_receipt(handle, &offset);
         }
         Ok(Reply { plan: Some(subscription.plan().clone()), handle, offset, witness, up_to_date, body })
     }

@@ -111,16 +111,20 @@ async fn a_window_that_cannot_open_is_reported_though_lag_is_measured_on_a_sampl
 async fn many_new_streams_share_a_reading_of_the_source_and_a_lone_one_does_not_wait() {
     let (world, serve) = two_users().await;
     let (epoch, began, mut waits) = (serve.epoch().unwrap(), Instant::now(), tokio::task::JoinSet::new());
-    serve.pass_source(epoch).await.unwrap();
+    for _ in 0..100 {
+        serve.pass_source(epoch).await.unwrap();
+    }
     assert_eq!(began.elapsed(), Duration::ZERO);
     world.0.lock().head_readings = 0;
-    for _ in 0..1000 {
+    for count in 0..1000 {
         let serve = serve.clone();
         waits.spawn(async move {
             let began = Instant::now();
             serve.pass_source(epoch).await.map(|()| began.elapsed())
         });
-        sleep(Duration::from_millis(1)).await;
+        if count % 2 == 1 {
+            sleep(Duration::from_millis(2)).await;
+        }
     }
     let longest = waits.join_all().await.into_iter().map(Result::unwrap).max().unwrap();
     let readings = world.0.lock().head_readings;

@@ -92,7 +92,10 @@ pub async fn run(options: &Options, report: &mut Report) -> Result<()> {
     desk.check(&desk.agents, usize::MAX, report).await?;
 
     desk.agents.iter().for_each(|agent| agent.screen.lock().disconnect());
-    write(&desk.connections[0], &desk.tenants, 3 * COMMITS_PER_SECOND, 2).await?;
+    // An engine may work out what an agent misses while they are away, or only when they resume.
+    let writes = write(&desk.connections[0], &desk.tenants, 3 * COMMITS_PER_SECOND, 2);
+    let absence = async { writes.await.map(|()| vec![0; desk.agents.len()]) };
+    show(report, desk.measure(("absence", "all"), absence).await?, None);
     for class in Tenant::CLASSES {
         show(
             report,
