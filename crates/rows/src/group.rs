@@ -109,6 +109,7 @@ pub(crate) struct Cached {
     pub arranged: Arc<Arranged>,
     /// The writer gives it only later changes, even once a fill has brought earlier ones from the store.
     pub added_at: Position,
+    pub added: Instant,
     pub state: Mutex<State>,
 }
 
@@ -175,7 +176,7 @@ impl Cached {
             charge: memory.reserve(demand, fixed_bytes)?,
             fixed_bytes,
         };
-        Some(Cached { group, arranged, added_at: since, state: Mutex::new(state) })
+        Some(Cached { group, arranged, added_at: since, added: Instant::now(), state: Mutex::new(state) })
     }
 
     /// Whether the state, which is this group's, has all that the read needs.

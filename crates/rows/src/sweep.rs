@@ -19,7 +19,10 @@ const HURRIED_VISITS: usize = 2048;
 const LIFETIME: Duration = Duration::from_secs(20 * 60);
 /// In a large cache it is this. Groups that are read only once would otherwise come to outweigh those that are in use.
 const LIFETIME_IF_LARGE: Duration = Duration::from_secs(5 * 60);
-/// This is the lifetime while memory is short, and that of a group without rows.
+/// The reads of a group within this long of its first are taken for one visit.
+const ONE_VISIT: Duration = Duration::from_secs(5);
+/// This is the lifetime while memory is short, that of a group without rows, and in a large cache that of a group which has
+/// had only one visit.
 pub(crate) const SHORT_LIFETIME: Duration = Duration::from_secs(90);
 
 pub(crate) struct Sweep {
@@ -83,7 +86,8 @@ impl Sweep {
         let (is_crowded, earliest_read) = (memory.is_crowded(state.demand), state.earliest_read.take());
         let has_no_rows = state.phase == Phase::Followed && state.rows.is_none();
         let is_filled = state.fill.has_ended();
-        let is_idle = is_filled && now - state.read_at > lifetime(is_crowded || has_no_rows);
+        let is_one_off = memory.is_large() && state.read_at - cached.added < ONE_VISIT;
+        let is_idle = is_filled && now - state.read_at > lifetime(is_crowded || has_no_rows || is_one_off);
         let excess = &mut excess[state.demand as usize..];
         let is_evicted = excess.iter().any(|bytes| *bytes > 0);
         if is_idle || is_evicted || state.phase == Phase::Gone || cached.arranged.has_ended() {

@@ -186,12 +186,15 @@ async fn the_groups_that_were_read_longest_ago_make_way_for_work_and_idle_ones_l
 async fn a_large_cache_keeps_an_idle_group_for_minutes_and_not_for_a_third_of_an_hour() {
     let mut world = World::new(8 << 20, Duration::from_secs(86_400));
     put_projects(&mut world, 180);
-    for project in 0..180 {
-        world.narrowed.read(rows_of(&world, [project])).await.unwrap();
+    for (projects, seconds) in [(0..180, 10), (0..150, 4 * 60)] {
+        for project in projects {
+            world.narrowed.read(rows_of(&world, [project])).await.unwrap();
+        }
+        world.pass(seconds).await;
     }
-    let before = world.cache.bytes();
-    world.pass(4 * 60).await;
-    assert!(before > 3 << 20 && world.cache.bytes() >= before, "{before}");
+    assert!((150..180).all(|project| !is_hit(&world, rows_of(&world, [project]))), "these had one visit");
+    let kept = world.cache.bytes();
+    assert!(kept >= 150 * ((3 << 20) / 180), "{kept}");
     world.pass(2 * 60).await;
     assert!(world.cache.bytes() <= 2 << 20, "{}", world.cache.bytes());
 }
