@@ -11,3 +11,7 @@
 - Whether work leaves a machine that loses much of its time to its host.
 
 A process may open 20,000 files, and the clients of a lost zone must fit in the other two. So the smallest fleet has 144 edges.
+
+## The second question
+
+The first run failed, with its serve nodes out of CPU and 5.1 copies of each subscription. Standbys are now in another zone, nodes start fewer workers, and links no longer use HTTP/2. **Does the same load now keep up, and if not, what fills the serve nodes?** The copies and the links between 144 edges and the serve nodes exist only at this size.

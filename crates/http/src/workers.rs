@@ -141,6 +141,9 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
         Some(Order::Open(start)) => {
             Session::run(admission(serve.for_channel(), start.consent), (start, ticket), &line, orders).await
         }
+        Some(Order::Locate(user, shape, nodes)) => {
+            Box::pin(serve.home_of(user, &shape, nodes)).await.map_or(Signal::End, Signal::Home)
+        }
         _ => Signal::Abort,
     };
     line.signal(last);

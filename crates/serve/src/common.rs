@@ -13,6 +13,7 @@ use crate::collations::CollationCache;
 use crate::column_leases::ColumnLeases;
 use crate::config::Config;
 use crate::held_pages::HeldPages;
+use crate::homes::Homes;
 use crate::lane::Frontier;
 use crate::named_shapes::ShapesJudge;
 use crate::reports::Reports;
@@ -43,6 +44,7 @@ pub(crate) struct Common {
     /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
     pub awaited: Frontier,
     pub held_pages: HeldPages,
+    pub homes: Mutex<Homes>,
     pub large_rows: Arc<Room>,
     /// The turns of clients that stay connected, and are being moved to better access paths.
     pub path_changes: Semaphore,
@@ -63,6 +65,7 @@ impl Common {
             collations: CollationCache::new(ingest.clone(), config.text_order),
             held_pages: HeldPages::new(config.buffer_bytes),
             usages: (0..config.workers).map(|_| Mutex::default()).collect(),
+            homes: Mutex::default(),
             config,
             log,
             store,

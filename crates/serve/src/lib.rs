@@ -36,6 +36,7 @@ mod forms;
 mod front;
 mod hearing;
 mod held_pages;
+mod homes;
 mod intake;
 mod kept_shape;
 mod lag;

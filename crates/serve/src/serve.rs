@@ -87,6 +87,11 @@ impl Serve {
         Serve::at(&self.workers, self.workers.place(hash))
     }
 
+    /// A hash that the user's colleagues probably share, if the user is to be on one of so many nodes.
+    pub async fn home_of(&self, user: u64, shape: &KeptShape, nodes: usize) -> Option<u64> {
+        crate::narrowed::home_of(&self.own().host, user, shape, nodes).await
+    }
+
     /// Runs a task on this worker's thread, where its calls to the worker meet no contended lock. Any thread may call a
     /// worker, but then each change wakes a second thread.
     pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {

@@ -19,7 +19,7 @@ use super::frames::NodeFrame;
 use crate::access::gate::Gate;
 use crate::access::rules::Permit;
 use crate::access::warrant::Warrant;
-use crate::link::call::Call;
+use crate::link::call::{Call, with_home};
 use crate::link::conversation::{Heard, Link};
 use crate::link::messages::{Key, Mark, Note, Standing};
 use crate::link::orders::{ChannelStart, Encoding, Entry, Order, Start};
@@ -317,6 +317,11 @@ impl Record {
     pub async fn call_worker(&mut self) -> Result<(), Refusal> {
         let Worker::Due(mark, placement, entries) = &mut self.worker else { return Ok(()) };
         let (mark, entries) = (*mark, std::mem::take(entries));
+        if let Some(edge) = self.upstream.edge()
+            && let Some(Entry { warrant, .. }) = entries.first().filter(|it| it.warrant.bearer.is_some())
+        {
+            *placement = with_home(edge, *placement, warrant.shape.clone()).await.unwrap_or(*placement);
+        }
         let call = Call::place(&self.upstream, *placement).await?;
         call.set_mark(mark);
         self.worker = Worker::Called(call);

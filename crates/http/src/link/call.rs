@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use sv_model::{Position, ShapeName};
-use sv_serve::Refusal;
+use sv_serve::{KeptShape, Refusal};
+use tokio::time::timeout;
 
 use super::conversation::{Conversation, Heard, Link, Role};
 use super::edge::Edge;
@@ -23,6 +24,27 @@ pub struct Call {
     is_offered: bool,
     /// [`Link::delivered`] of the node that it has left. An idle client's mark is seconds older.
     delivered: Position,
+}
+
+/// The user's first page would have to wait for the same read.
+const LOCATING_TIME: Duration = Duration::from_secs(2);
+
+/// Puts the upper half of a user's home in their hash, so that they get their colleagues' node and still a worker of their
+/// own. The node that the hash chose at first finds the home, and remembers it.
+pub async fn with_home(edge: &Edge, hash: u64, shape: KeptShape) -> Option<u64> {
+    let nodes = edge.placement.lock().nodes_for_homes()?;
+    let question = edge.link_for(hash).await.ok()?.attach(hash);
+    question.send(Order::Locate(hash, shape, nodes));
+    let answer = async {
+        loop {
+            match question.next(None).await {
+                Heard::Home(home) => return Some(home >> 32 << 32 | hash & u64::from(u32::MAX)),
+                Heard::Review => {}
+                _ => return None,
+            }
+        }
+    };
+    timeout(LOCATING_TIME, answer).await.ok()?
 }
 
 impl Call {

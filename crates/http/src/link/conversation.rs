@@ -54,6 +54,7 @@ pub enum Heard {
     Write(Write),
     End,
     Abort,
+    Home(u64),
     /// It should go on with another node. Unless this one `is_lost`, it may wait for a better moment.
     Leave {
         is_lost: bool,
@@ -71,7 +72,7 @@ pub enum Heard {
 /// The part of a conversation that its link refers to.
 pub struct Inbox {
     pub link: Arc<Link>,
-    /// It decides the conversation's node and worker.
+    /// It decides the conversation's worker, and its upper half the node.
     pub hash: u64,
     pub(super) id: ConversationId,
     state: Mutex<State>,
@@ -190,6 +191,7 @@ impl Inbox {
             }
             Down::Write(write) => Heard::Write(write),
             Down::Signal(Signal::Head(head)) => Heard::Head(head),
+            Down::Signal(Signal::Home(home)) => Heard::Home(home),
             Down::Signal(Signal::End) => Heard::End,
             Down::Signal(Signal::Abort) => Heard::Abort,
             Down::Signal(Signal::Ready) if let Role::Standby { of, offer, .. } = &mut state.role => {

@@ -34,6 +34,8 @@ pub enum Signal {
     Abort,
     /// The worker takes up an [offer](super::orders::Offer), and expects the order to begin.
     Ready,
+    /// The answer to [`Order::Locate`](super::orders::Order::Locate), if there is one.
+    Home(u64),
 }
 
 /// Bytes for the socket, framed and compressed.

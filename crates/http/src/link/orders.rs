@@ -41,7 +41,7 @@ impl Up {
     }
 }
 
-/// A conversation is a [standby](super::standby) until it has had `Answer` or `Open`.
+/// A conversation is a [standby](super::standby) until it has had `Locate`, `Answer` or `Open`.
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// Has a standby keep a shape live.
@@ -51,6 +51,8 @@ pub enum Order {
     Expect(usize),
     /// Asks a standby to say when it can take over. `None` withdraws that.
     Offer(Option<Offer>),
+    /// Asks for a user's [home](sv_serve::Serve::home_of), by one of their shapes and the number of nodes to choose from.
+    Locate(u64, KeptShape, usize),
     /// Begins a request of Electric's protocol.
     Answer(Box<Question>),
     /// Has the response end at the next boundary between transactions.

@@ -158,8 +158,21 @@ impl Placement {
             self.best.iter().filter(|node| Some(**node) != except).filter_map(|node| self.nodes.get(node));
         others.max_by_key(|it| {
             let is_in_region = it.is_near || !self.remote.contains(&it.link.node);
-            (it.may_answer, is_in_region, it.is_near == is_near, it.weight.apply(it.link.node.score(hash)))
+            (
+                it.may_answer,
+                is_in_region,
+                it.is_near == is_near,
+                it.weight.apply(it.link.node.score(hash >> 32)),
+            )
         })
+    }
+
+    /// How many nodes the zone has, if colleagues should share one. A standby in another zone then has their rows too. One in
+    /// the same zone would have none, and a takeover would have to read them all.
+    pub fn nodes_for_homes(&self) -> Option<usize> {
+        let near = self.nodes.values().filter(|it| it.is_near).count();
+        let has_other_zone = self.nodes.iter().any(|(id, it)| !it.is_near && !self.remote.contains(id));
+        (near > 1 && has_other_zone).then_some(near)
     }
 
     pub fn is_usable(&self, link: &Link) -> bool {

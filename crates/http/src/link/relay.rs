@@ -204,6 +204,7 @@ fn adopt(order: &mut Order, delay: Duration) {
         | Order::Forget(_)
         | Order::Expect(_)
         | Order::Offer(_)
+        | Order::Locate(..)
         | Order::Drain
         | Order::Remove(_)
         | Order::End(..) => {}

@@ -54,7 +54,7 @@ impl Standby {
                 never = self.stand_by(serve, line), if !is_idle => match never {},
             };
             match order {
-                Order::Answer(_) | Order::Open(_) => return Some(order),
+                Order::Locate(..) | Order::Answer(_) | Order::Open(_) => return Some(order),
                 Order::Keep(key, shape) => {
                     let next_attempt = Instant::now();
                     self.shapes.reserve_exact(1);

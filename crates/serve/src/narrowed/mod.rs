@@ -5,6 +5,7 @@
 //! with the query's own subscription, which gives the same stream.
 
 mod audiences;
+mod home;
 mod parked;
 mod tallies;
 
@@ -21,6 +22,7 @@ use sv_model::{Group, Key, Position, Row, SourceHistory};
 use sv_query::Digest;
 
 pub(crate) use self::audiences::Audiences;
+pub(crate) use self::home::home_of;
 pub(crate) use self::parked::Parked;
 pub(crate) use self::tallies::Tallies;
 use crate::forms::Form;

@@ -3,13 +3,13 @@
 use super::*;
 use crate::overload::{followers, readers_of_project_1, run_slowly};
 
-const QUERIES: u32 = 12;
+pub const QUERIES: u32 = 12;
 
 /// A door for the holders of tokens, who may narrow the tasks that they can see.
-fn door_for_users(rig: &Rig) -> Arc<Door> {
+pub fn door_for_users(edge: &Arc<Edge>, world: &Arc<World>) -> Arc<Door> {
     let filter = visible_to(-7).replace("-7", "$1");
     let file = format!("[shapes.mine]\ntable = 'tasks'\nwhere = '{filter}'\nparams = [{{ claim = 'sub' }}]");
-    Door::with_shapes(Upstream::Edge(rig.edge.clone()), rig.world.clone(), &file)
+    Door::with_shapes(Upstream::Edge(edge.clone()), world.clone(), &file)
 }
 
 /// A channel that is polled all the time, and whose frames are kept.
@@ -19,7 +19,7 @@ pub struct Screen {
 }
 
 impl Screen {
-    fn open(door: &Door, user: i64) -> Screen {
+    pub fn open(door: &Door, user: i64) -> Screen {
         let LocalChannel { to_node, from_node } = door.channels.open().unwrap();
         let screen = Screen { to_node, frames: Arc::default() };
         screen.send(json!({ "type": "open", "token": token(user) }));
@@ -54,7 +54,7 @@ pub async fn screens(rig: &Rig, users: i64) -> Vec<Screen> {
     let own =
         |user| [put(MEMBERS, user, 100 + user, user), put(TEAM_PROJECTS, 100 + user, 100 + user, 100 + user)];
     rig.world.commit((0..users).flat_map(own));
-    let door = door_for_users(rig);
+    let door = door_for_users(&rig.edge, &rig.world);
     let screens = Vec::from_iter((0..users).map(|user| Screen::open(&door, user)));
     pass_time(&rig.world, 2).await;
     assert!(screens.iter().all(|it| it.count("page") == QUERIES as usize));
