@@ -33,4 +33,6 @@ Subscriptions, conversations and a store's caches charged nothing to the account
 | Charge the resident memory less what is charged | What a cache frees stays resident for a while, so each eviction would cause the next. |
 | **The same, but let that charge rise only when the process is larger than ever, or over its limit** | Chosen. |
 
-The default rose from half of the machine to three quarters, since it now covers everything. A full node refuses new subscriptions as well as new narrowed queries. One test gave a node 64 KiB to keep a table out of its cache, and now gives it 1 MiB.
+The default rose from half of the machine to three quarters, since it now covers everything. A node whose resident memory is over the limit refuses new subscriptions too.
+
+The first version had two faults. It refused as soon as the account was full, which windows and tails alone can cause under a small limit. And the allocator kept what a large transaction had freed, so the node refused for good.

@@ -11,8 +11,8 @@
 //! no lock. The gaps between the three marks leave room for new entries and for work until the caches have done so.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// What some memory is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +37,7 @@ struct Ledger {
     used: AtomicUsize,
     /// The part of `used` that is of [`Class::Cache`].
     cached: AtomicUsize,
+    is_full: AtomicBool,
     parent: Option<Account>,
 }
 
@@ -60,7 +61,8 @@ impl Account {
     }
 
     fn under(parent: Option<Account>, limit: usize) -> Account {
-        Account(Arc::new(Ledger { limit, used: AtomicUsize::new(0), cached: AtomicUsize::new(0), parent }))
+        let (used, cached, is_full) = Default::default();
+        Account(Arc::new(Ledger { limit, used, cached, is_full, parent }))
     }
 
     pub fn limit(&self) -> usize {
@@ -80,9 +82,13 @@ impl Account {
         self.used() > self.0.ceiling(Class::Cache)
     }
 
-    /// Whether what has been [recorded](Charge::record) has taken it past its limit.
+    /// Whether its owner has measured more than the limit. Work that charges nothing must then be refused too.
     pub fn is_full(&self) -> bool {
-        self.used() > self.limit()
+        self.0.is_full.load(Relaxed)
+    }
+
+    pub fn note_measurement(&self, bytes: usize) {
+        self.0.is_full.store(bytes > self.limit(), Relaxed);
     }
 
     /// A charge of nothing, which can grow.

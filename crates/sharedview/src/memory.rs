@@ -65,6 +65,7 @@ impl Uncharged {
             self.charge.record(rest);
         }
         self.peak = self.peak.max(resident);
+        self.account.note_measurement(resident);
     }
 }
 

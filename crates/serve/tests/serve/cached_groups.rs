@@ -182,12 +182,11 @@ async fn a_lens_fills_its_groups_at_its_first_read_even_without_a_filter_that_th
 #[tokio::test(start_paused = true)]
 async fn a_node_whose_memory_is_full_keeps_its_queries_and_refuses_new_ones_until_there_is_room() {
     let (world, config) = (kestrel(), Config::default());
-    let mut rest = config.account.open(sv_limits::Class::Work);
     let serve = world.serve(config.clone()).await;
     let _held = serve.subscribe(&shape("tasks", "project = 1")).await.unwrap();
-    rest.record(config.account.limit() + 1);
+    config.account.note_measurement(config.account.limit() + 1);
     assert!(serve.subscribe(&shape("tasks", "project = 1")).await.is_ok());
     assert!(matches!(serve.subscribe(&shape("tasks", "project = 2")).await, Err(Refusal::Unavailable(_))));
-    drop(rest);
+    config.account.note_measurement(0);
     assert!(serve.subscribe(&shape("tasks", "project = 2")).await.is_ok());
 }

@@ -59,7 +59,7 @@ async fn first_sync(scene: &Scene, query: &Query) -> Result<Vec<Value>> {
 #[tokio::test]
 async fn pages_by_key_range_give_every_row_once_in_order_from_one_fill() -> Result<()> {
     // By default the serve node keeps so small a table. The store keeps its keys from the fourth sort on.
-    let from_store = EngineOptions::default().flag("--memory", "1MiB");
+    let from_store = EngineOptions::default().flag("--memory", "64KiB");
     tokio::try_join!(page_by_key_range(from_store, 4.0), page_by_key_range(EngineOptions::default(), 0.0))
         .map(drop)
 }
