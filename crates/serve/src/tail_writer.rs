@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
-use sv_engine::{Ending, Event, Progress, SubscriptionId, prefetch};
+use sv_engine::{Ending, Event, Progress, SubscriptionId, TICK, prefetch};
 use sv_model::{Catalog, Epoch, Position};
 use sv_query::Digest;
 use tokio::time::Instant;
@@ -26,8 +26,8 @@ use crate::shared::Shared;
 const TAIL_AGE: Duration = Duration::from_secs(15);
 /// The memory of one delivery's place in a tail, apart from its events.
 const DELIVERY_BYTES: usize = 96;
-/// Every subscription is checked for having clients once in this many ticks.
-const TICKS_PER_SWEEP: usize = 200;
+/// Every subscription is checked for having clients three times in the time for which it lingers, within these ticks.
+const TICKS_PER_SWEEP: [usize; 2] = [20, 200];
 
 struct Entry {
     name: Digest,
@@ -274,7 +274,9 @@ impl TailWriter {
     /// must end them.
     pub fn take_idle(&mut self, linger: Duration) -> Vec<SubscriptionId> {
         let (now, mut idle) = (Instant::now(), Vec::new());
-        for _ in 0..self.to_check.len().div_ceil(TICKS_PER_SWEEP) {
+        let ticks =
+            (linger.div_duration_f64(3 * TICK) as usize).clamp(TICKS_PER_SWEEP[0], TICKS_PER_SWEEP[1]);
+        for _ in 0..self.to_check.len().div_ceil(ticks) {
             let id = self.to_check.pop_front().expect("the share is no more than all");
             let Some(Entry { shared, idle_since, .. }) = self.subscriptions.get_mut(id) else { continue };
             if shared.was_used.swap(false, Relaxed) || shared.clients.load(Relaxed) > 0 {

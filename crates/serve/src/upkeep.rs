@@ -15,6 +15,8 @@ use crate::node::Node;
 use crate::reports::Report;
 use crate::state::State;
 
+/// Edges move clients off a late node, which helps it only once their subscriptions have gone too.
+const LINGER_WHILE_LATE: Duration = Duration::from_secs(2);
 /// Arrangements are renewed this many times within the store's retention.
 const RENEWALS: u32 = 8;
 const RENEWAL_RETRY: Duration = Duration::from_secs(5);
@@ -47,7 +49,11 @@ impl Upkeep {
         }
         // A node that is nearly full cannot afford to wait for clients who may come back.
         let is_nearly_full = statistics.is_nearly_full || node.config.account.is_nearly_full();
-        let linger = if is_nearly_full { Duration::ZERO } else { node.config.linger };
+        let linger = match (is_nearly_full, lag.is_general()) {
+            (true, _) => Duration::ZERO,
+            (false, true) => node.config.linger.min(LINGER_WHILE_LATE),
+            (false, false) => node.config.linger,
+        };
         state.end_idle_subscriptions(linger);
         state.end_late_scans();
         state.end_excess(lag);

@@ -349,7 +349,7 @@ pub struct LimitArguments {
     /// How many authenticated connections this node may have. Beyond that, clients get a 503 [default: what the open-file limit leaves].
     #[arg(long, env = "SHAREDVIEW_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<usize>,
-    /// How long a subscription outlives its last client.
+    /// How long a subscription outlives its last client, unless the node is late or nearly full.
     #[arg(long, env = "SHAREDVIEW_LINGER", value_name = "TIME", default_value = "60s", value_parser = period)]
     pub linger: Duration,
     /// A client that has been behind for less than this is always sent what it missed.

@@ -65,7 +65,7 @@ impl Uncharged {
             self.charge.record(rest);
         }
         self.peak = self.peak.max(resident);
-        self.account.note_measurement(resident);
+        self.account.note_measurement(resident.min(self.account.used()));
     }
 }
 

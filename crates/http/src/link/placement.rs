@@ -31,6 +31,8 @@ const NEW_STANDBYS: usize = 512;
 /// It looks at this many conversations in a tick, or at more if a sweep of all that are unsettled would take over so many.
 const LEAST_STEPS: usize = 2048;
 const TICKS_PER_SWEEP: usize = 5;
+/// One whose node is on time can wait this long for its next step.
+const REVIEW: Duration = Duration::from_millis(500);
 /// Conversations move between nodes that are both on time only once no node's condition has changed for this long.
 const CALM: Duration = Duration::from_secs(3);
 /// Those of a node that is behind wait only this long. With [`LAG`], that must stay well under the 5 s that it may cost.
@@ -307,8 +309,11 @@ impl Placement {
         let calm = self.changed.map_or(Duration::ZERO, |at| now - at);
         for _ in 0..count.min(LEAST_STEPS.max(count / TICKS_PER_SWEEP)) {
             let (due, inbox) = self.unsettled.pop_front().expect("it has been counted");
-            if due > now || inbox.upgrade().is_some_and(|it| self.step(&it, calm, &mut new_standbys)) {
+            if due > now {
                 self.unsettled.push_back((due, inbox));
+            } else if let Some(it) = inbox.upgrade().filter(|it| self.step(it, calm, &mut new_standbys)) {
+                let is_urgent = new_standbys == 0 || !self.best.contains(&it.link.node);
+                self.unsettled.push_back((if is_urgent { now } else { now + REVIEW }, inbox));
             }
         }
     }

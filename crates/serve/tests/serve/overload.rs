@@ -61,6 +61,17 @@ async fn a_node_whose_deliveries_are_far_behind_says_so_until_it_has_caught_up()
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_a_late_node_gives_up_the_subscriptions_of_clients_that_have_just_left() {
+    for (tasks, kept) in [(1, 1000), (30_000, 800)] {
+        let (world, serve, mut feeds) = followers(readers_of_project_1(1000)).await;
+        feeds.truncate(800);
+        world.commit((0..tasks).map(|task| put(TASKS, task, 1, 0)));
+        run_slowly(&world, &serve, 300, SHORT_SLICE).await;
+        assert_eq!(serve.status().subscriptions, kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_has_no_time_to_read_the_log_says_so() {
     let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
     world.commit((0..2_000).map(|task| put(TASKS, task, 1, 0)));
