@@ -31,6 +31,7 @@ async fn one_frozen(world: &Arc<World>, buffer_bytes: usize) -> ([(Serve, Feed);
     let ((thaw, frozen), (began, has_begun)) = (mpsc::channel(), oneshot::channel());
     clients[1].0.spawn(async move { began.send(()).map(|()| frozen.recv()) });
     has_begun.await.unwrap();
+    clients[0].0.overtake_others(None).await.unwrap();
     (clients.try_into().ok().unwrap(), thaw)
 }
 
