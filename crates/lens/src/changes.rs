@@ -58,8 +58,8 @@ impl Memory {
     }
 
     /// The same for the rows that most changes move.
-    pub fn glance_at_rows(&self, lens: &Lens) -> impl Sized + use<> {
-        self.window.as_ref().map(|window| window.glance(lens))
+    pub fn glance_at_rows(&self) -> impl Sized + use<> {
+        self.window.as_ref().map(|window| window.glance())
     }
 
     pub(crate) fn account(&self) -> &Account {

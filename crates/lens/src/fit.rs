@@ -18,6 +18,8 @@ pub struct Lens {
     pub(crate) params: Params,
     pub(crate) scope: Arc<Plan>,
     pub(crate) home: Home,
+    /// It is zero unless the query is a window.
+    pub(crate) limit: u32,
 }
 
 /// Under which group the query sends a row. A stream is ordered by that, within a transaction or a first sync.
@@ -57,7 +59,8 @@ impl Lens {
             None if own.len() == theirs.len() && own.iter().zip(theirs).all(is_same) => Home::AsInScope,
             _ => return Err(GivesUp::OtherPaths),
         };
-        Ok(Lens { plan, params, scope, home })
+        let limit = plan.limit(&params).map_or(0, |limit| limit.try_into().unwrap_or(u32::MAX));
+        Ok(Lens { plan, params, scope, home, limit })
     }
 
     pub fn plan(&self) -> &Arc<Plan> {

@@ -164,7 +164,7 @@ impl Lens {
     }
 
     pub(crate) fn limit(&self) -> usize {
-        self.plan.limit(&self.params).expect("only a window has a limit")
+        self.limit as usize
     }
 }
 

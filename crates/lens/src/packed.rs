@@ -38,10 +38,16 @@ impl Packed {
         self.starts.iter().map(|start| Kept::Packed(*start))
     }
 
-    /// Reads a little of the entries that most steps need, for [`sv_engine::prefetch`].
-    pub fn glance(&self, last_inside: usize) -> impl Sized + use<> {
-        let places = [0, last_inside, self.starts.len().wrapping_sub(1)];
-        places.map(|place| self.starts.get(place).map(|start| self.entries[*start as usize]))
+    /// Where the entries start that most steps need: the first, the last, and one between them.
+    pub fn landmarks(&self, between: usize) -> [u32; 3] {
+        [0, between, self.starts.len().wrapping_sub(1)]
+            .map(|place| self.starts.get(place).copied().unwrap_or(0))
+    }
+
+    /// See [`sv_engine::prefetch`].
+    pub fn glance(&self, landmarks: [u32; 3]) -> impl Sized + use<> {
+        let ends = [self.starts.first().copied(), self.starts.last().copied()];
+        (ends, landmarks.map(|start| self.entries.get(start as usize).copied()))
     }
 
     /// The key and the row of an entry, and the room that it takes.

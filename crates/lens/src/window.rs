@@ -47,6 +47,8 @@ pub(crate) struct Window {
     /// Otherwise a row has only what its delete needs, and what finds it in the row cache.
     pub has_whole_rows: bool,
     known: Packed,
+    /// With these, the rows can be fetched into the processor's cache at the same time as their order.
+    landmarks: [u32; 3],
 }
 
 /// What a window is to become, once nothing can undo the transaction.
@@ -100,8 +102,8 @@ impl Window {
     }
 
     /// See [`sv_engine::prefetch`].
-    pub fn glance(&self, lens: &Lens) -> impl Sized + use<> {
-        self.known.glance((lens.limit() - 1).wrapping_sub(self.earlier))
+    pub fn glance(&self) -> impl Sized + use<> {
+        self.known.glance(self.landmarks)
     }
 
     /// The draft must be its own, or have been made of rows that were read. It is `None` if the window is then of no use.
@@ -114,7 +116,9 @@ impl Window {
         self.has_many_groups = draft.has_many_groups;
         let rows = &draft.known[dropped..];
         let slots = (!self.has_whole_rows && !rows.is_empty()).then(|| lens.kept_slots());
-        self.known.set((rows, &draft.gone), lens.order(), slots.as_deref())
+        self.known.set((rows, &draft.gone), lens.order(), slots.as_deref())?;
+        self.landmarks = self.known.landmarks((lens.limit() - 1).wrapping_sub(self.earlier));
+        Some(())
     }
 }
 

@@ -56,6 +56,7 @@ pub struct Feed {
 }
 
 /// Some events that follow a feed's place, and where they lead.
+#[derive(Clone)]
 struct Step {
     events: Arc<[Event]>,
     reached: Progress,
@@ -327,7 +328,12 @@ impl Feed {
         loop {
             let step = self.find(until).await;
             let Some(narrowed) = self.client.narrowed.clone() else { return Ok(self.pass(step?)) };
-            match Box::pin(self.narrow(narrowed, step)).await?.map(|step| self.pass(step)) {
+            let empty = step.as_ref().ok().filter(|step| step.events.is_empty()).cloned();
+            let step = match empty.and_then(|step| self.narrow_now(step)) {
+                None => Box::pin(self.narrow(narrowed, step)).await?,
+                done => done,
+            };
+            match step.map(|step| self.pass(step)) {
                 Some(chunk) if until == Until::News && chunk.current && chunk.events.is_empty() => {}
                 Some(chunk) => return Ok(chunk),
                 None if until == Until::News => until = Until::Progress,

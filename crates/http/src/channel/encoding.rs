@@ -84,13 +84,7 @@ impl Encoder {
             self.compress_plain(gzip);
             gzip::flush(&mut self.out);
         }
-        let out = std::mem::take(&mut self.out);
-        if out.capacity() > spare::MOST_BYTES {
-            return out.into();
-        }
-        let bytes = Bytes::copy_from_slice(&out);
-        spare::give(out);
-        bytes
+        spare::finish(std::mem::take(&mut self.out)).into()
     }
 
     fn write(&mut self, parts: &[&[u8]], kind: Kind, gzip: &mut Option<Gzip>) {

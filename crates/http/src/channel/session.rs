@@ -38,8 +38,10 @@ pub struct Session {
     channel: Channel<Member>,
     /// Where the client was on an earlier connection or worker, until this one has had a checkpoint.
     last_checkpoint: Option<Arc<LastCheckpoint>>,
-    /// When the first of the shapes' tokens expires.
+    /// No shape's token expires before this.
     deadline: Option<Instant>,
+    /// Whether any shape has [had consent](Member::has_consent).
+    has_had_consent: bool,
     /// It is set while shapes whose tokens have expired wait for a [last checkpoint](Channel::wind_up), until this time.
     last_call: Option<Instant>,
     /// When [`Session::review_shapes`] last looked at them.
@@ -67,13 +69,13 @@ impl Session {
             channel,
             last_checkpoint: cursor_handle.map(|handle| LastCheckpoint::new(cursor, handle)),
             deadline: None,
+            has_had_consent: false,
             last_call: None,
             reviewed_at: Instant::now(),
             output,
         });
         session.channel.ticket = ticket;
         entries.into_iter().for_each(|entry| session.add(entry));
-        session.update_deadline();
         Box::pin(async move {
             let refusal = session.follow(orders).await;
             // A client that does not read its last frame must not keep its shapes.
@@ -90,7 +92,6 @@ impl Session {
             Order::End(id, frame) => self.end_with(id, NodeFrame::Text(frame.into())),
             _ => {}
         }
-        self.update_deadline();
     }
 
     fn add(&mut self, Entry { id, key, warrant, start }: Entry) {
@@ -121,10 +122,11 @@ impl Session {
                 (is_new.then(|| FirstPage::new(id)), self.last_checkpoint.clone());
             self.channel.add(id, member, client);
         }
+        self.note_terms(id);
     }
 
     fn has_most_opening(&self) -> bool {
-        self.channel.shapes().filter(|(_, member)| member.first_page.is_some()).count() >= MOST_OPENING
+        self.channel.waking_shapes().filter(|(_, member)| member.first_page.is_some()).count() >= MOST_OPENING
     }
 
     fn renew(&mut self, id: ShapeId, warrant: Warrant<KeptShape>) {
@@ -139,6 +141,13 @@ impl Session {
             }
             Some(Err(problem)) => self.end(id, problem),
         }
+        self.note_terms(id);
+    }
+
+    fn note_terms(&mut self, id: ShapeId) {
+        let Some(member) = self.channel.shape_mut(id) else { return };
+        self.deadline = self.deadline.into_iter().chain(member.expiry()).min();
+        self.has_had_consent |= member.has_consent();
     }
 
     fn remove(&mut self, id: ShapeId) {
@@ -168,19 +177,22 @@ impl Session {
             return;
         }
         self.reviewed_at = now;
-        let consented = self.channel.shapes().filter(|(_, member)| member.has_consent());
+        let consented =
+            self.channel.shapes().take_while(|_| self.has_had_consent).filter(|(_, it)| it.has_consent());
         Vec::from_iter(consented.map(|(id, _)| id)).into_iter().for_each(|id| self.channel.prolong(id));
         let overdrawn =
-            self.channel.shapes().filter_map(|(id, member)| Some((id, member.check_ticks().err()?)));
+            self.channel.waking_shapes().filter_map(|(id, member)| Some((id, member.check_ticks().err()?)));
         for (id, problem) in Vec::from_iter(overdrawn) {
             self.end(id, problem);
-            self.update_deadline();
         }
     }
 
     /// A client by POST cannot renew a token, and would begin a transaction or a catch-up again with each new one.
     fn end_expired_shapes(&mut self, now: Instant) {
         if self.last_call.is_none() {
+            if self.deadline.is_some_and(|deadline| deadline <= now) {
+                self.update_deadline();
+            }
             if self.deadline.is_none_or(|deadline| deadline > now) {
                 return;
             }
@@ -257,8 +269,7 @@ impl Session {
                 }
                 Wake::Nothing => self.output.send(NodeFrame::heartbeat()),
                 Wake::Channel(Ok(Update::Ended(id, problem))) => {
-                    self.end_with(id, NodeFrame::ended(id, problem));
-                    self.update_deadline();
+                    self.end_with(id, NodeFrame::ended(id, problem))
                 }
                 Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => {
                     has_sent_changes = !changes.is_empty();

@@ -8,13 +8,14 @@ use std::io::Write;
 use std::sync::Arc;
 
 use base64::Engine;
-use sv_model::{Cells, Key, Row};
+use sv_model::{Cells, Key, Row, write_cell};
 use sv_query::{Aggregate, Difference, Fold, Grouping, Part, Plan};
 use sv_serve::{Encoding, Event, Operation, Relation};
 
 use super::escapes::write_string;
 use super::message::{ELECTRIC, ORDERED_BASE64, write_key_text};
 use super::runs::Run;
+use super::spare;
 
 /// Where an event keeps the [inputs](Aggregate::inputs) of its old row and its new one. It is empty if they have none.
 const INPUTS: Encoding = Encoding(1);
@@ -87,19 +88,24 @@ impl Differences {
             }
         }
         event.encoded(ELECTRIC).get_or_init(|| {
+            let (mut all, mut message) = (spare::take(), spare::take());
+            let mut add = |write: &dyn Fn(&mut Vec<u8>)| {
+                message.clear();
+                write(&mut message);
+                write_cell(Some(&message), |bytes| all.extend_from_slice(bytes));
+            };
             if let (Relation::TOTALS, Some(difference)) = (event.relation, &event.candidate.after) {
-                let mut message = Vec::with_capacity(256);
-                write_row(&mut message, (plan, aggregate), difference);
-                return Row::new([Some(&message[..])]).encoded().into();
+                add(&|out| write_row(out, (plan, aggregate), difference));
+            } else {
+                let mut fold = new_fold();
+                if !add_change(&mut fold, aggregate, event, &mut self.steps) {
+                    add(&|out| out.extend_from_slice(REFETCH));
+                }
+                fold.differences()
+                    .for_each(|difference| add(&|out| write(out, (plan, aggregate), &difference)));
             }
-            let mut fold = new_fold();
-            let mut messages = Vec::from_iter(
-                (!add_change(&mut fold, aggregate, event, &mut self.steps)).then(|| REFETCH.into()),
-            );
-            for difference in fold.differences() {
-                write(messages.push_mut(Vec::with_capacity(256)), (plan, aggregate), &difference);
-            }
-            Row::new(messages.iter().map(|it| Some(&it[..]))).encoded().into()
+            spare::give(message);
+            spare::finish(all)
         })
     }
 
@@ -157,17 +163,20 @@ pub fn write(out: &mut Vec<u8>, (plan, aggregate): (&Plan, &Aggregate), differen
     // The plan is older than one of the group's labels.
     let Ok(sort_key) = aggregate.sort_key(group) else { return out.extend_from_slice(REFETCH) };
     let (by, measures) = aggregate.columns.split_at(aggregate.columns.len() - parts.len());
-    let write_cell = |out: &mut Vec<u8>, cell| match cell {
+    let write_value = |out: &mut Vec<u8>, cell| match cell {
         Some(text) => write_string(out, text),
         None => out.extend_from_slice(b"null"),
     };
-    let mut key = Vec::new();
-    write_list(&mut key, b"[]", group.cells(), write_cell);
+    let mut key = spare::take();
+    write_list(&mut key, b"[]", group.cells(), write_value);
     out.extend_from_slice(br#"{"key":"#);
     write_string(out, &key);
+    spare::give(key);
     out.extend_from_slice(br#","value":"#);
-    write_object(out, by.iter().map(|it| &it.name).zip(group.cells()), write_cell);
-    _ = write!(out, r#","rows":{rows},"add":"#);
+    write_object(out, by.iter().map(|it| &it.name).zip(group.cells()), write_value);
+    for part in [r#","rows":"#, itoa::Buffer::new().format(*rows), r#","add":"#] {
+        out.extend_from_slice(part.as_bytes());
+    }
     let changed = measures.iter().zip(parts).filter_map(|(it, part)| Some((&it.name, part.as_ref()?)));
     write_object(out, changed, write_part);
     out.extend_from_slice(br#","headers":{"operation":"add","sort_key":"#);
@@ -176,7 +185,7 @@ pub fn write(out: &mut Vec<u8>, (plan, aggregate): (&Plan, &Aggregate), differen
 
 fn write_part(out: &mut Vec<u8>, part: &Part) {
     match part {
-        Part::Count(count) => _ = write!(out, "{count}"),
+        Part::Count(count) => out.extend_from_slice(itoa::Buffer::new().format(*count).as_bytes()),
         Part::Sum { sum, counts } => {
             _ = write!(out, r#"{{"sum":"{sum}","counts":"#);
             write_object(out, counts.iter().map(|(name, it)| (name, it)), |out, it| _ = write!(out, "{it}"));

@@ -52,13 +52,7 @@ pub fn change<'a>(plan: &Plan, event: &'a Event) -> &'a [u8] {
     event.encoded(ELECTRIC).get_or_init(|| {
         let mut text = spare::take();
         write_change(&mut text, plan, event);
-        let message = if text.capacity() > spare::MOST_BYTES {
-            std::mem::take(&mut text).into()
-        } else {
-            text[..].into()
-        };
-        spare::give(text);
-        message
+        spare::finish(text)
     })
 }
 

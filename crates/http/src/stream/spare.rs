@@ -4,8 +4,8 @@ use std::cell::RefCell;
 
 const NEW_BYTES: usize = 2 << 10;
 /// A larger buffer is not kept.
-pub const MOST_BYTES: usize = 16 << 10;
-const MOST_BUFFERS: usize = 4;
+const MOST_BYTES: usize = 16 << 10;
+const MOST_BUFFERS: usize = 8;
 
 thread_local! {
     static SPARE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
@@ -21,4 +21,14 @@ pub fn give(mut buffer: Vec<u8>) {
         buffer.clear();
         SPARE.with_borrow_mut(|all| all.extend((all.len() < MOST_BUFFERS).then_some(buffer)));
     }
+}
+
+/// Gives a buffer back, and returns what it had.
+pub fn finish(buffer: Vec<u8>) -> Box<[u8]> {
+    if buffer.capacity() > MOST_BYTES {
+        return buffer.into();
+    }
+    let bytes = buffer[..].into();
+    give(buffer);
+    bytes
 }

@@ -212,7 +212,12 @@ impl<S: ChannelShape> Channel<S> {
     }
 
     pub fn shapes(&self) -> impl Iterator<Item = (ShapeId, &S)> {
-        self.slots.iter().map(|slot| (slot.id, &slot.shape)).chain(self.resting.shapes())
+        self.waking_shapes().chain(self.resting.shapes())
+    }
+
+    /// All but some derived members. It does not touch those, whose memory is cold.
+    pub fn waking_shapes(&self) -> impl Iterator<Item = (ShapeId, &S)> {
+        self.slots.iter().map(|slot| (slot.id, &slot.shape))
     }
 
     /// Asks for a checkpoint although nothing has changed, which keeps an idle client's cursor young. There is none
@@ -299,8 +304,8 @@ impl<S: ChannelShape> Channel<S> {
             for index in 0..self.slots.len() {
                 match self.slots[index].poll(&self.serve, context, &self.wakeup) {
                     Poll::Pending => {}
-                    Poll::Ready(Ok(())) => {
-                        self.paths_checked.take_if(|_| !self.slots[index].has_best_paths());
+                    Poll::Ready(Ok(is_other)) => {
+                        self.paths_checked.take_if(|_| is_other && !self.slots[index].has_best_paths());
                         has_advanced = true;
                     }
                     Poll::Ready(Err(error)) => return Poll::Ready(self.end(index, error)),

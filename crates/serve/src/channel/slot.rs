@@ -233,13 +233,14 @@ impl<S: ChannelShape> Slot<S> {
         }
     }
 
-    /// Is ready when an admission or a catch-up has ended. An error ends the shape.
+    /// Is ready when an admission or a catch-up has ended, and says whether it may now read another subscription. An error ends
+    /// the shape.
     pub fn poll(
         &mut self,
         serve: &Serve,
         context: &mut Context<'_>,
         wakeup: &Arc<Wakeup>,
-    ) -> Poll<Result<(), S::Error>> {
+    ) -> Poll<Result<bool, S::Error>> {
         match &mut self.source {
             Source::Feed(_) => return Poll::Pending,
             Source::Failed(refusal) => return Poll::Ready(Err(refusal.clone().into())),
@@ -261,10 +262,12 @@ impl<S: ChannelShape> Slot<S> {
             }
             Source::CatchUp(page, _) => match ready!(page.poll_unpin(context)) {
                 (feed, Ok(chunk)) => {
-                    if !self.listener.as_ref().is_some_and(|it| it.is_on(&feed.client().shared)) {
+                    let is_other = !self.listener.as_ref().is_some_and(|it| it.is_on(&feed.client().shared));
+                    if is_other {
                         self.listener = Some(feed.listen(wakeup));
                     }
-                    self.keep(feed, chunk)
+                    self.keep(feed, chunk);
+                    return Poll::Ready(Ok(is_other));
                 }
                 (feed, Err(refusal @ Refusal::Unavailable(_))) if feed.is_open() => {
                     self.source = Source::Failed(refusal);
@@ -281,7 +284,7 @@ impl<S: ChannelShape> Slot<S> {
                 (_, Err(_)) => self.admit_again(serve),
             },
         }
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(true))
     }
 
     pub fn expired_handle(&self) -> Option<Handle> {

@@ -42,16 +42,18 @@ impl Feed {
     pub(super) fn narrow_now(&mut self, step: Step) -> Option<Step> {
         if !self.is_narrowed() {
             return Some(step);
+        } else if self.has_related_work(step.reached.complete()) {
+            return None;
         }
         let (whole, mut events) = (whole_transactions(&step), Vec::new());
-        match self.apply_lens(whole, step.reached.complete(), &mut events)? {
+        match self.apply_lens(whole, &mut events)? {
             0 => (whole.is_empty() && matches!(step.reached, Progress::Through(_))).then_some(step),
             taken => Some(step.narrowed_to(taken, events)),
         }
     }
 
     /// The same for a feed that rests with its scope, which has had these events on its way from one position to another. It adds
-    /// its own to `out`, and returns whether it has come as far.
+    /// its own to `out`, and returns whether it has come as far. No related rows are due, since the scope has had no alert.
     pub(crate) fn keep_up(
         &mut self,
         of_scope: &[Event],
@@ -61,7 +63,7 @@ impl Feed {
         self.pass_over(from);
         let known = of_scope.partition_point(|event| event.candidate.position <= self.progress.complete());
         let first = out.len();
-        let Some(taken) = self.apply_lens(&of_scope[known..], to, out) else { return false };
+        let Some(taken) = self.apply_lens(&of_scope[known..], out) else { return false };
         let next = of_scope.get(known + taken).map(|next| next.candidate.position);
         self.note_events(&out[first..]);
         self.pass_over(next.map_or(to, Position::before));
@@ -69,10 +71,7 @@ impl Feed {
     }
 
     /// Returns how many of the events its lens has taken. It is `None` if the lens may not go on at all without waiting.
-    fn apply_lens(&mut self, whole: &[Event], reached: Position, out: &mut Vec<Event>) -> Option<usize> {
-        if self.has_related_work(reached) {
-            return None;
-        }
+    fn apply_lens(&mut self, whole: &[Event], out: &mut Vec<Event>) -> Option<usize> {
         let (client, narrowed, memory) =
             (&self.client, self.client.narrowed.as_ref()?, self.memory.as_mut()?);
         narrowed.is_open(&client.shared).ok()?;
@@ -99,7 +98,7 @@ impl Feed {
             _ => {
                 _ = black_box((
                     narrowed.lens.params().all().first().map(|it| it.len()),
-                    memory.glance_at_rows(&narrowed.lens),
+                    memory.glance_at_rows(),
                 ))
             }
         }
