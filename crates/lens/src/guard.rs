@@ -38,19 +38,27 @@ impl Lens {
 }
 
 impl Guard {
-    /// If this is false, the lens's filter is not true of the row, and does not fail on it.
-    pub fn may_pass(&self, row: &mut Version<'_>) -> bool {
-        self.slots.into_iter().zip(self.texts).all(|(slot, texts)| texts == ANY || texts & row.bit(slot) != 0)
+    /// If this is false, the lens's filter is not true of any of the rows, and does not fail on one.
+    pub fn may_pass_any(&self, rows: &mut [Version<'_>]) -> bool {
+        let tests = || self.slots.into_iter().zip(self.texts);
+        rows.iter_mut().any(|row| tests().all(|(slot, texts)| texts == ANY || texts & row.bit(slot) != 0))
+    }
+
+    pub fn passes_all(&self) -> bool {
+        self.texts == [ANY; 2]
     }
 }
 
 impl Version<'_> {
-    pub fn all_of(Event { candidate, .. }: &Event) -> impl Iterator<Item = Version<'_>> {
-        let before = candidate
-            .before
-            .iter()
-            .filter(|_| !planted!("guard-ignores-old-row") || candidate.after.is_none());
-        before.chain(&candidate.after).map(|row| Version(row, SmallVec::new()))
+    /// It is `None` if one of the events is a gap, which may concern any lens.
+    pub fn all_in(events: &[Event]) -> Option<SmallVec<[Version<'_>; 4]>> {
+        let mut all = SmallVec::new();
+        for Event { candidate, .. } in events {
+            let ignores_old = planted!("guard-ignores-old-row") && candidate.after.is_some();
+            let rows = candidate.before.iter().filter(|_| !ignores_old).chain(&candidate.after);
+            rows.for_each(|row| all.push(Version(row, SmallVec::new())));
+        }
+        (!events.iter().any(Event::is_gap)).then_some(all)
     }
 
     fn bit(&mut self, slot: Slot) -> u64 {

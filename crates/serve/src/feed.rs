@@ -18,9 +18,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 use self::backlog::Backlog;
 use crate::client::Client;
 use crate::lane::Lane;
+use crate::listeners::Wakeup;
 use crate::refusal::Refusal;
 use crate::requests::{Answer, CaughtUp, Request};
-use crate::shared::{Listener, Wakeup};
+use crate::shared::Listener;
 use crate::tail::{Chunk, Found, Tail};
 use crate::witnesses::Purpose;
 

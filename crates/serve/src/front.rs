@@ -194,7 +194,7 @@ impl Front {
         if !all.is_empty() {
             tracing::warn!("other nodes may hear the log: letting clients go");
         }
-        all.iter().for_each(|shared| shared.wake_clients());
+        all.iter().for_each(|shared| shared.wake_all_clients());
     }
 
     /// A pause between the slices of a long response. If thousands of responses only yielded, each step of a

@@ -42,6 +42,7 @@ mod kept_shape;
 mod lag;
 mod lane;
 mod lens_commons;
+mod listeners;
 mod named_shapes;
 mod narrowed;
 mod narrowing;

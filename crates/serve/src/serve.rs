@@ -184,7 +184,7 @@ impl Serve {
         if was_late && position.is_none() {
             for front in self.fronts() {
                 let all = Vec::from_iter(front.registry.read().all().cloned());
-                all.iter().for_each(|shared| shared.wake_clients());
+                all.iter().for_each(|shared| shared.wake_all_clients());
             }
         }
     }

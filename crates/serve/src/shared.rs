@@ -1,12 +1,9 @@
 //! The part of a subscription that its clients can use without the engine's lock.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
-use std::task::Context;
 
-use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use sv_engine::{Identity, SubscriptionId};
 use sv_model::{Catalog, Lineage, Position};
@@ -14,6 +11,7 @@ use sv_query::Plan;
 use tokio::sync::Notify;
 
 use crate::kept_shape::KeptShape;
+use crate::listeners::{Listeners, Wakeup};
 use crate::named_shapes::Named;
 use crate::refusal::Refusal;
 use crate::requests::{Inbox, Request};
@@ -51,8 +49,8 @@ pub(crate) struct Shared {
     changes: AtomicU64,
     /// How often its lenses have had to look at it again for another reason than an event.
     alerts: AtomicU32,
-    /// The channels to wake as well. They stay listed, since waiting anew for each of many shapes would be costly.
-    channels: Mutex<Channels>,
+    /// The channels to wake as well.
+    pub channels: Mutex<Listeners>,
     /// How many requests and feeds refer to it.
     pub clients: AtomicUsize,
     /// Each client sets it, so that upkeep notices those who come and go between its visits.
@@ -74,21 +72,6 @@ pub(crate) struct Weights {
     pub rows: Mutex<RowsWeight>,
     /// It is boxed, since few queries have one.
     pub changes: Mutex<Option<Box<ChangesWeight>>>,
-}
-
-/// Each is there once, with its number of [`Listener`]s. Most subscriptions have one channel at most, and a tree's first node
-/// takes 200 bytes.
-#[derive(Default)]
-struct Channels {
-    first: Option<(Arc<Wakeup>, u32)>,
-    others: BTreeMap<u64, (Arc<Wakeup>, u32)>,
-}
-
-impl Channels {
-    fn listeners_of(&mut self, channel: u64) -> Option<&mut u32> {
-        let first = self.first.as_mut().filter(|(first, _)| first.channel == channel);
-        first.or_else(|| self.others.get_mut(&channel)).map(|(_, listeners)| listeners)
-    }
 }
 
 /// A lower bound on the weight of a subscription's rows at a position. It saves counting them for every page of a
@@ -179,9 +162,9 @@ impl Shared {
         is_new
     }
 
-    /// The writer must wake the clients afterwards.
-    pub fn forget_await(&self) {
-        self.awaited.store(0, Release);
+    /// The writer must wake the clients afterwards. Returns whether there was one.
+    pub fn forget_await(&self) -> bool {
+        self.awaited.swap(0, AcqRel) != 0
     }
 
     /// Reads a little of each part that a delivery touches, for [`sv_engine::prefetch`].
@@ -222,49 +205,22 @@ impl Shared {
 
     pub fn wake_clients(&self) {
         self.changed.notify_waiters();
-        let Channels { first, others } = &*self.channels.lock();
-        first.iter().chain(others.values()).for_each(|(channel, _)| channel.set());
+        self.channels.lock().wake(Some(self.changes()));
+    }
+
+    /// The same although the tail has not changed, so that no channel sleeps on.
+    pub fn wake_all_clients(&self) {
+        self.changed.notify_waiters();
+        self.channels.lock().wake(None);
     }
 
     pub fn listen(self: &Arc<Self>, wakeup: &Arc<Wakeup>) -> Listener {
-        let (mut channels, channel) = (self.channels.lock(), wakeup.channel);
-        if let Some(listeners) = channels.listeners_of(channel) {
-            *listeners += 1;
-        } else if channels.first.is_none() {
-            channels.first = Some((wakeup.clone(), 1));
-        } else {
-            channels.others.insert(channel, (wakeup.clone(), 1));
-        }
-        Listener { shared: self.clone(), channel }
+        self.channels.lock().add(wakeup);
+        Listener { shared: self.clone(), channel: wakeup.channel }
     }
 
     pub fn is_open(&self) -> Result<(), Refusal> {
         self.ended.get().map_or(Ok(()), |refusal| Err((**refusal).clone()))
-    }
-}
-
-/// A flag that wakes one channel's task when it is set.
-pub(crate) struct Wakeup {
-    /// No other channel of the worker has this number.
-    channel: u64,
-    is_set: AtomicBool,
-    task: AtomicWaker,
-}
-
-impl Wakeup {
-    pub fn new(channel: u64) -> Arc<Wakeup> {
-        Arc::new(Wakeup { channel, is_set: AtomicBool::new(false), task: AtomicWaker::new() })
-    }
-
-    pub fn set(&self) {
-        self.is_set.store(true, Release);
-        self.task.wake();
-    }
-
-    /// Clears the flag, and returns whether it was set. The task is woken when it is next set.
-    pub fn take(&self, context: &mut Context<'_>) -> bool {
-        self.task.register(context.waker());
-        self.is_set.swap(false, AcqRel)
     }
 }
 
@@ -282,11 +238,6 @@ impl Listener {
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        let mut channels = self.shared.channels.lock();
-        let listeners = channels.listeners_of(self.channel).expect("it is listed");
-        *listeners -= 1;
-        if *listeners == 0 && channels.others.remove(&self.channel).is_none() {
-            channels.first = None;
-        }
+        self.shared.channels.lock().remove(self.channel);
     }
 }

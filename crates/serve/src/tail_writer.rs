@@ -50,17 +50,20 @@ struct Filling {
 
 impl Filling {
     fn deliver(&mut self, shared: &Arc<Shared>, through: Position, events: Arc<[Event]>) {
-        self.note_change(shared);
-        let kept = shared.change_tail(|tail| tail.push(through, events));
-        kept.into_iter().for_each(|events| self.count(shared.id, events));
+        let was_awaited = self.note_change(shared);
+        let Some(events) = shared.change_tail(|tail| tail.push(through, events)) else { return };
+        if !was_awaited {
+            shared.channels.lock().pass(shared.changes(), through, &events);
+        }
+        self.count(shared.id, events);
     }
 
-    /// Those who still wait for the subscription after the change will ask again.
-    fn note_change(&mut self, shared: &Arc<Shared>) {
-        shared.forget_await();
+    /// Those who still wait for the subscription after the change will ask again. Returns whether any were waiting.
+    fn note_change(&mut self, shared: &Arc<Shared>) -> bool {
         if !self.to_wake.last().is_some_and(|last| Arc::ptr_eq(last, shared)) {
             self.to_wake.push(shared.clone());
         }
+        shared.forget_await()
     }
 
     /// Has all the lenses of a scope look at it again, though it may have no event.

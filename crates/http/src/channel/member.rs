@@ -26,8 +26,7 @@ pub struct Member {
     shape: KeptShape,
     /// It is `None` for a shape that the secret opened.
     grant: Option<Arc<Grant>>,
-    /// A grant has its own.
-    holder: Option<Box<Holder>>,
+    holder: Option<Holder>,
     /// A checkpoint of an earlier connection, before which it may not join.
     pub not_before: Option<Arc<LastCheckpoint>>,
     /// The checkpoint or the offset that it starts from, and any witness that the client has brought.
@@ -46,7 +45,7 @@ impl Member {
             grant: warrant.grant(&admission.node.quotas)?.map(Arc::new),
             admission: admission.clone(),
             shape: warrant.shape,
-            holder: warrant.holder.filter(|_| warrant.bearer.is_none()).map(Box::new),
+            holder: warrant.holder,
             not_before: None,
             witness: None,
             first_page: None,
@@ -61,15 +60,11 @@ impl Member {
         self.grant.iter_mut().flat_map(Arc::get_mut).for_each(|grant| grant.max_offset_age = None);
     }
 
-    fn holder(&self) -> Option<Holder> {
-        self.grant.as_ref().map(|grant| grant.holder).or(self.holder.as_deref().copied())
-    }
-
     fn holder_of(&self, handle: Option<Handle>) -> Option<Holder> {
         let vouched = |it: Holder| {
             if self.grant.is_none() { it.during(Some(self.admission.consent.term(handle))) } else { it }
         };
-        self.holder().map(|holder| self.admission.recalling(vouched(holder), handle))
+        self.holder.map(|holder| self.admission.recalling(vouched(holder), handle))
     }
 
     pub fn expiry(&self) -> Option<Instant> {
@@ -78,7 +73,7 @@ impl Member {
 
     /// Whether it has the secret and a signed handle, whose term goes on for as long as the channel does.
     pub fn has_consent(&self) -> bool {
-        self.holder.is_some()
+        self.grant.is_none() && self.holder.is_some()
     }
 
     /// [`Grant::check_ticks`].
@@ -90,7 +85,7 @@ impl Member {
     pub fn renew(&mut self, warrant: Warrant<KeptShape>) -> Result<Option<Member>, Problem> {
         let renewed = Member::new(&self.admission, warrant)?;
         let stream =
-            |it: &Member| (it.shape.clone(), it.holder().map(|holder| holder.during(None).issued(None)));
+            |it: &Member| (it.shape.clone(), it.holder.map(|holder| holder.during(None).issued(None)));
         if stream(&renewed) != stream(self) {
             return Ok(Some(renewed));
         }

@@ -34,9 +34,9 @@ use self::waits::Waits;
 use crate::admission::{Handle, Received, Resumption};
 use crate::arrivals::{Need, Ticket};
 use crate::feed::Feed;
+use crate::listeners::Wakeup;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
-use crate::shared::Wakeup;
 use crate::witnesses::Purpose;
 
 /// What a channel's client is to be told next.
@@ -313,6 +313,9 @@ impl<S: ChannelShape> Channel<S> {
             }
             if !has_advanced {
                 self.let_idle_shapes_rest();
+                if !self.is_waiting() {
+                    self.resting.sleep(self.wakeup.channel);
+                }
                 return Poll::Pending;
             }
             let frontier = self.read()?;

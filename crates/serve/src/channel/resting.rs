@@ -28,6 +28,8 @@ pub(super) struct Rest<S: ChannelShape> {
     unsent: Vec<Changes>,
     /// Whether the scope had nothing further, the last time that the channel read its shapes.
     is_drained: bool,
+    /// The channel's number, while it [sleeps](crate::listeners) with the scope.
+    asleep_as: Option<u64>,
 }
 
 pub(super) struct Resting<S: ChannelShape>(SmallVec<[Rest<S>; 1]>);
@@ -45,7 +47,9 @@ impl<S: ChannelShape> Resting<S> {
         // It is read first, since a query is ended before its scope is alerted.
         let alerts = feed.client().shared.alerts();
         let Some(guard) = feed.guard() else { return Some(slot) };
-        match self.0.iter_mut().find(|rest| rest.scope.tail_id() == feed.tail_id()) {
+        let mut rest = self.0.iter_mut().find(|rest| rest.scope.tail_id() == feed.tail_id());
+        rest.iter_mut().for_each(|rest| rest.rouse());
+        match rest {
             Some(rest) if rest.position() > slot.complete() => return Some(slot),
             Some(Rest { queries, .. }) => {
                 queries.reserve_exact(1);
@@ -53,7 +57,14 @@ impl<S: ChannelShape> Resting<S> {
             }
             None => {
                 let (scope, queries) = (feed.of_scope(), vec![(slot.id, guard, slot)]);
-                self.0.push(Rest { scope, alerts, queries, unsent: Vec::new(), is_drained: true })
+                self.0.push(Rest {
+                    scope,
+                    alerts,
+                    queries,
+                    unsent: Vec::new(),
+                    is_drained: true,
+                    asleep_as: None,
+                })
             }
         }
         None
@@ -72,8 +83,21 @@ impl<S: ChannelShape> Resting<S> {
 
     /// Wakes the queries whose ids are wanted.
     pub fn wake(&mut self, is_wanted: impl Fn(ShapeId) -> bool, mut woken: impl FnMut(Box<Slot<S>>)) {
-        self.0.iter_mut().for_each(|rest| rest.wake(rest.position(), &is_wanted, &mut woken));
+        for rest in &mut self.0 {
+            rest.rouse();
+            rest.wake(rest.position(), &is_wanted, &mut woken);
+        }
         self.0.retain(|rest| !rest.queries.is_empty());
+    }
+
+    /// Has the channel not woken for the changes that pass no guard. It must be waiting for nothing else.
+    pub fn sleep(&mut self, channel: u64) {
+        for rest in self.0.iter_mut().filter(|rest| rest.asleep_as.is_none()) {
+            let guards = rest.queries.iter().map(|(_, guard, _)| *guard);
+            if !guards.clone().any(|guard| guard.passes_all()) {
+                rest.asleep_as = rest.scope.put_to_sleep(channel, guards).then_some(channel);
+            }
+        }
     }
 
     /// The feeds that stand for the queries.
@@ -132,7 +156,12 @@ impl<S: ChannelShape> Rest<S> {
         self.scope.progress().complete()
     }
 
+    fn rouse(&mut self) {
+        self.asleep_as.take().into_iter().for_each(|channel| self.scope.rouse(channel));
+    }
+
     fn read(&mut self, woken: &mut impl FnMut(Box<Slot<S>>)) {
+        self.rouse();
         let former = self.position();
         let live = self.scope.is_open().then(|| self.scope.take_live()).flatten();
         let alerts = self.scope.client().shared.alerts();
@@ -159,9 +188,8 @@ impl<S: ChannelShape> Rest<S> {
     /// Takes the queries through the scope's events since a position, and returns those that have stopped on the way.
     fn pass_on(&mut self, of_scope: &[Event], former: Position) -> SmallVec<[ShapeId; 4]> {
         let (span, mut stopped) = ([former, self.position()], SmallVec::new());
-        let mut rows = SmallVec::<[_; 4]>::from_iter(of_scope.iter().flat_map(Version::all_of));
-        let passed =
-            self.queries.iter_mut().filter(|(_, guard, _)| rows.iter_mut().any(|row| guard.may_pass(row)));
+        let mut rows = Version::all_in(of_scope).expect("there is no gap");
+        let passed = self.queries.iter_mut().filter(|(_, guard, _)| guard.may_pass_any(&mut rows));
         let mut feeds =
             SmallVec::<[_; 16]>::from_iter(passed.map(|(id, _, slot)| (*id, slot.resting_feed())));
         (0..3).for_each(|depth| feeds.iter().for_each(|(_, feed)| feed.glance(depth)));

@@ -12,11 +12,12 @@ use sv_query::{Plan, Shape};
 
 use crate::admission::{Handle, Received, Resumption};
 use crate::feed::Feed;
+use crate::listeners::Wakeup;
 use crate::path_change::PathChange;
 use crate::refusal::Refusal;
 use crate::resume;
 use crate::serve::Serve;
-use crate::shared::{Listener, Wakeup};
+use crate::shared::Listener;
 use crate::subscription::Subscription;
 use crate::tail::Chunk;
 

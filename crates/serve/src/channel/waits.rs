@@ -15,7 +15,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use crate::feed::Feed;
 use crate::lane::{Frontier, Lane};
-use crate::shared::Wakeup;
+use crate::listeners::Wakeup;
 
 /// A lane may be waiting for somebody else's locked table.
 const LANE_PATIENCE: Duration = Duration::from_millis(40);

@@ -136,6 +136,19 @@ impl Feed {
         Feed { client, progress, drained_at, catching_up: None, memory: None, ..*self }
     }
 
+    /// Has a channel [sleep](crate::listeners) with this scope, unless the tail has changed since it was read.
+    pub(crate) fn put_to_sleep(&self, channel: u64, guards: impl ExactSizeIterator<Item = Guard>) -> bool {
+        let Some((changes, _)) = self.drained_at.as_ref().filter(|_| self.idle_lane().is_some()) else {
+            return false;
+        };
+        self.client.shared.channels.lock().put_to_sleep(channel, (*changes, self.progress.complete()), guards)
+    }
+
+    pub(crate) fn rouse(&mut self, channel: u64) {
+        let through = self.client.shared.channels.lock().rouse(channel);
+        through.into_iter().for_each(|through| self.pass_over(through));
+    }
+
     /// Goes on after a position, up to which no change has passed its [guard](Feed::guard).
     pub(crate) fn pass_over(&mut self, position: Position) {
         self.progress = Progress::Through(position.max(self.progress.complete()));

@@ -1,6 +1,10 @@
 //! What a narrowed query costs, and when it gets a subscription of its own. The simulation's `screens` checks its answers.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Wake, Waker};
 
 use futures::FutureExt;
 use sv_engine::LATEST;
@@ -234,6 +238,49 @@ async fn queries_that_rest_in_a_channel_hear_of_a_row_that_comes_or_goes_and_sha
         };
         assert_eq!((heard, checkpoint.position), (expected, position));
         assert!(Arc::ptr_eq(&changes[0].events()[0].candidate, &changes[1].events()[0].candidate));
+    }
+}
+
+/// Its scope's tail forgets those changes meanwhile, and the last two are delivered before the channel is polled.
+#[tokio::test(start_paused = true)]
+async fn a_channel_is_not_woken_for_changes_that_pass_none_of_its_guards_and_has_nothing_to_catch_up_on() {
+    sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    let serve = world.serve(Config { cached_row_bytes: 0, ..with_lenses() }).await;
+    let mut channel = Channel::open(&serve).unwrap();
+    let text = format!("{} NARROWED BY assignee = 1", visible_to(1));
+    let _other = screen(&serve, 1, "true ORDER BY id LIMIT 5").await;
+    channel.resume(0, tasks(&serve, &text), synced(&serve, &text).await);
+    channel.next().await.unwrap();
+    assert!(channel.is_derived(0));
+    let wakes = Arc::new(Wakes::default());
+    let waker = Waker::from(wakes.clone());
+    assert!(pin!(channel.next()).poll(&mut Context::from_waker(&waker)).is_pending());
+    let former = wakes.0.load(Relaxed);
+    for task in 0..40 {
+        world.commit([put(TASKS, task, 7, 2)]);
+        pass_time(&world, 1).await;
+    }
+    assert_eq!(wakes.0.load(Relaxed), former);
+    for (task, assignee) in [(40, 1), (41, 2)] {
+        world.commit([put(TASKS, task, 7, assignee)]);
+        pass_time(&world, 1).await;
+    }
+    assert_eq!(wakes.0.load(Relaxed), former + 1);
+    world.0.lock().reads = 0;
+    let Ok(Update::Changes(changes, Some(_))) = channel.next().await else { panic!() };
+    let rows = changes[0].events().iter().map(|event| id(event.candidate.after.as_ref().unwrap()));
+    assert_eq!(Vec::from_iter(rows), [40]);
+    assert_eq!(world.0.lock().reads, 0);
+}
+
+#[derive(Default)]
+struct Wakes(AtomicUsize);
+
+impl Wake for Wakes {
+    fn wake(self: Arc<Self>) {
+        self.0.fetch_add(1, Relaxed);
     }
 }
 
