@@ -132,6 +132,8 @@ struct Decision {
     is_another_healthy: bool,
     shares_due: usize,
     leaving_since: Option<Instant>,
+    /// Whether any node has offered to take clients since then. One that is busy with the last share stops offering for a moment.
+    has_taker: bool,
 }
 
 impl Relief {
@@ -178,7 +180,7 @@ impl Relief {
     /// A node that is stopping calls it with the number of its clients, and gives them up a share at a time until it is false.
     pub fn hand_over(&self, clients: usize) -> bool {
         let mut decision = self.0.lock();
-        let limit = LEAVING_TIMES[usize::from(decision.is_outdone)];
+        let limit = LEAVING_TIMES[usize::from(decision.has_taker)];
         clients > FEW && decision.leaving_since.get_or_insert_with(Instant::now).elapsed() < limit
     }
 
@@ -193,7 +195,8 @@ impl Relief {
         clients: impl Fn() -> usize + Sync,
     ) -> Infallible {
         let mut gives = |theirs: usize| {
-            let has_more = clients() > theirs.saturating_add(theirs / 8 + FEW);
+            // A node that is stopping gives its shares at the pace of their takers, which this would double.
+            let has_more = !self.is_leaving() && clients() > theirs.saturating_add(theirs / 8 + FEW);
             self.0.lock().shares_due += usize::from(has_more);
             if has_more { Consent::Given } else { Consent::Withheld }
         };
@@ -263,6 +266,7 @@ impl Relief {
             let rounds = (elapsed.div_duration_f32(ROUND) as u32).clamp(1, MOST_SHARES_AT_ONCE);
             let mut decision = self.0.lock();
             decision.is_outdone = answer.is_some();
+            decision.has_taker |= answer.is_some() && decision.leaving_since.is_some();
             decision.shares_due += match answer.filter(|_| is_stuck) {
                 Some(Consent::Given) => rounds as usize,
                 Some(Consent::OnTrial) => 1,

@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use futures::future::poll_immediate;
 use parking_lot::Mutex;
+use sv_engine::TICK;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
@@ -54,7 +55,7 @@ pub enum Need {
 }
 
 impl Need {
-    /// While several needs have work, each gets steps in inverse proportion to this. The steps of an opening are longer.
+    /// While several needs have work, each gets time in inverse proportion to this.
     fn stride(self) -> u64 {
         match self {
             Need::Takeover | Need::Resume => 1,
@@ -94,12 +95,15 @@ struct State {
     next_number: u64,
     /// The virtual time by which the queues take turns.
     clock: u64,
-    /// How many more steps this round has.
-    steps_left: isize,
-    /// The mean of the recent steps' times, and the sum of this round's.
-    step_time: Duration,
+    /// How many more nanoseconds of steps this round has. A long step leaves a debt.
+    time_left: i64,
+    /// The mean time of each need's recent steps, and the sum of all this round's.
+    step_times: [Duration; LASTING],
     spent: Duration,
     has_rounds: bool,
+    /// How many pieces of work have begun since the last tick, and the recent mean of that.
+    begun_in_tick: usize,
+    begun_per_tick: f64,
 }
 
 #[derive(Default)]
@@ -129,7 +133,8 @@ impl Arrivals {
     }
 
     pub(crate) fn with_places(threads: usize, places: usize) -> Arrivals {
-        let mut state = State { threads: threads as u32, step_time: STEP_TIMES[0], ..State::default() };
+        let mut state =
+            State { threads: threads as u32, step_times: [STEP_TIMES[0]; LASTING], ..State::default() };
         state.queues.iter_mut().for_each(|queue| queue.places = places);
         let inner = Inner { state: Mutex::new(state), has_changed: Notify::new(), expected: Arc::default() };
         Arrivals(Arc::new(inner))
@@ -158,17 +163,23 @@ impl Arrivals {
         self.0.expected.load(Relaxed)
     }
 
-    /// Takes how late the thread's changes are for want of time.
-    pub(crate) fn note_lag(&self, lag: Duration) {
-        self.0.state.lock().lag = lag;
+    /// Call it at each tick, with how late the thread's changes are for want of time.
+    pub(crate) fn tick(&self, lag: Duration) {
+        let state = &mut *self.0.state.lock();
+        state.lag = lag;
+        state.begun_per_tick +=
+            (std::mem::take(&mut state.begun_in_tick) as f64 - state.begun_per_tick) / 10.0;
     }
 
-    /// For how long the client that has waited longest has been in the queue.
-    pub fn longest_wait(&self) -> Duration {
+    /// How long it would take to begin on all who are waiting, at the recent pace. That is no longer than the oldest has waited.
+    /// It falls as soon as an overload ends, while the oldest's wait goes on growing.
+    pub(crate) fn backlog(&self) -> Duration {
         let state = self.0.state.lock();
+        let lines = || state.queues[..Need::Nothing as usize].iter().map(|queue| &queue.waiting);
         let oldest =
-            state.queues[..Need::Nothing as usize].iter().filter_map(|it| it.waiting.values().next());
-        oldest.map(|waiter| waiter.since.elapsed()).max().unwrap_or_default()
+            lines().filter_map(|line| line.values().next()).map(|waiter| waiter.since.elapsed()).max();
+        let ticks = lines().map(BTreeMap::len).sum::<usize>() as f64 / state.begun_per_tick.max(0.01);
+        oldest.unwrap_or_default().min(TICK.mul_f64(ticks))
     }
 }
 
@@ -210,7 +221,7 @@ impl Ticket {
     ) -> Poll<T> {
         ready!(self.poll_step(context));
         let (began, poll) = (Instant::now(), work(context));
-        self.arrivals.0.state.lock().charge(began.elapsed(), self.steps);
+        self.arrivals.0.state.lock().charge(self.need, began.elapsed(), self.steps);
         (self.is_paid, self.steps) = (false, 1);
         poll
     }
@@ -222,7 +233,10 @@ impl Ticket {
 
     /// Keeps its places, for work that can begin only later. That must then wait for a round that has time for it.
     pub fn postpone(&mut self) {
-        self.is_paid = false;
+        let state = &mut *self.arrivals.0.state.lock();
+        let unused = if std::mem::take(&mut self.is_paid) { state.cost(self.need, self.steps) } else { 0 };
+        let due = &mut state.queues[self.need as usize].due;
+        *due = due.saturating_sub(self.need.stride() * unused);
     }
 
     /// Gives up the ticket after one step. It is for work whose later steps are cheap, and whose pace a stranger may set.
@@ -254,7 +268,7 @@ impl Ticket {
             let queue = &state.queues[index];
             let is_first =
                 queue.begun.is_empty() && (has_begun || queue.waiting.is_empty() && queue.has_places());
-            if state.steps_left <= 0 || !is_first {
+            if state.time_left <= 0 || !is_first {
                 let waiter =
                     Waiter { since: now, need: self.need, steps: self.steps, waker: context.waker().clone() };
                 state.queues[index].line(has_begun).insert(number, waiter);
@@ -302,7 +316,7 @@ async fn run_rounds(inner: Arc<Inner>) {
                 return state.has_rounds = false;
             }
             let woken = state.next_round(began.elapsed());
-            (!woken.is_empty() || state.steps_left <= 0).then_some(woken)
+            (!woken.is_empty() || state.time_left <= 0).then_some(woken)
         };
         if let Some(woken) = woken {
             began = Instant::now();
@@ -316,10 +330,16 @@ async fn run_rounds(inner: Arc<Inner>) {
 }
 
 impl State {
-    fn charge(&mut self, time: Duration, steps: usize) {
+    fn charge(&mut self, need: Need, time: Duration, steps: usize) {
         let [least, most] = STEP_TIMES;
         self.spent += time;
-        self.step_time = (15 * self.step_time + (time.min(most) / steps as u32).max(least)) / 16;
+        let mean = &mut self.step_times[need as usize];
+        *mean = (15 * *mean + (time.min(most) / steps as u32).max(least)) / 16;
+    }
+
+    /// The nanoseconds that the steps are likely to take.
+    fn cost(&self, need: Need, steps: usize) -> u64 {
+        self.step_times[need as usize].as_nanos() as u64 * steps as u64
     }
 
     /// `time` is how long the last round took. Returns those who have been given steps.
@@ -328,11 +348,12 @@ impl State {
             (self.threads * time.min(STEP_TIMES[1])).saturating_sub(std::mem::take(&mut self.spent));
         let slack = PROMISED_DELAY.saturating_sub(self.lag).div_duration_f64(PROMISED_DELAY - EASY_LAG);
         let budget = (self.threads * SLICE).max(of_others / (SHARE - 1)).mul_f64(slack.min(1.0));
-        self.steps_left = self.steps_left.min(0) + (budget.div_duration_f64(self.step_time) as isize).max(1);
+        self.time_left =
+            self.time_left.min(0) + self.step_times.into_iter().fold(budget, Duration::max).as_nanos() as i64;
         let now = Instant::now();
         self.queues.iter_mut().for_each(|queue| queue.take_back_places(now, BRIEF + self.lag));
         let mut woken = Vec::new();
-        while self.steps_left > 0
+        while self.time_left > 0
             && let Some(index) = self.next_queue()
         {
             let queue = &mut self.queues[index];
@@ -344,7 +365,7 @@ impl State {
                 }
             };
             self.clock = self.clock.max(queue.due);
-            queue.due = self.clock + waiter.need.stride() * waiter.steps as u64;
+            self.queues[index].due = self.clock + waiter.need.stride() * self.cost(waiter.need, waiter.steps);
             self.give_steps(waiter.need, waiter.steps, number);
             woken.push(waiter.waker);
         }
@@ -358,11 +379,12 @@ impl State {
 
     /// Work that begins with these steps has a number, and takes its places.
     fn give_steps(&mut self, need: Need, steps: usize, beginning: Option<(u64, Instant)>) {
-        self.steps_left -= steps as isize;
+        self.time_left -= self.cost(need, steps) as i64;
         if let Some((number, now)) = beginning {
             let (queue, places) = (&mut self.queues[need as usize], steps * need.places());
             queue.under_way.insert(number, (now, places));
             queue.places_taken += places;
+            self.begun_in_tick += 1;
         }
     }
 }

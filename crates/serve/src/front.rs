@@ -143,7 +143,7 @@ impl Front {
     }
 
     pub fn tick(&self, lag: &Lag) {
-        self.arrivals.note_lag(lag.of_node());
+        self.arrivals.tick(lag.of_node());
         self.lenses.forget_copies();
         self.at_ticks[1].set(self.at_ticks[0].get());
         self.at_ticks[0].set(self.frontier());
@@ -157,7 +157,7 @@ impl Front {
             });
         }
         // A client that the node keeps waiting has not been away, and must not refetch for that.
-        let keeps_up = lag.overload().is_none() && self.arrivals.longest_wait() < PROMISED_DELAY;
+        let keeps_up = lag.overload().is_none() && self.arrivals.backlog() < PROMISED_DELAY;
         if keeps_up && self.hearing.hears().is_ok() {
             self.recent.tick(self.frontier());
         } else {

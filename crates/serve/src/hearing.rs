@@ -7,6 +7,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use sv_ports::{Store, watch};
 use tokio::sync::Notify;
@@ -32,6 +33,8 @@ pub(crate) struct Hearing {
     /// The store has said that nobody hears the log, and the node has not caught up since.
     is_silence_shared: AtomicBool,
     let_go: Notify,
+    /// It is told at each check at which the log is not [away](Hearing::is_log_away).
+    is_back: Notify,
 }
 
 fn cut_off() -> Refusal {
@@ -50,6 +53,7 @@ impl Hearing {
             alone,
             is_silence_shared,
             let_go,
+            is_back: Notify::new(),
         }
     }
 
@@ -108,6 +112,16 @@ impl Hearing {
     /// Whether no other node would do better for a client, although this one may not [hear](Hearing::hears) the log.
     pub fn is_silence_shared(&self) -> bool {
         self.is_silence_shared.load(Ordering::Relaxed) && self.keeps_clients().is_ok()
+    }
+
+    /// Whether the node does not hear the log, or has not for long enough to doubt that it does.
+    pub fn is_log_away(&self) -> bool {
+        self.hears().is_err() || self.silence() > ASK_AFTER
+    }
+
+    /// Returns once the log is no longer away, and fails if the node lets its clients go first.
+    pub async fn await_log(&self) -> Result<(), Refusal> {
+        self.unless_let_go(self.is_back.notified().map(Ok)).await
     }
 
     /// It goes by the clock too, since a process that has just been resumed has not judged the silence yet.
@@ -172,6 +186,9 @@ pub(crate) async fn watch(hearing: &Hearing, store: &dyn Store, wake_clients: im
             // A process that was itself stopped has not been listening, so the silence says nothing of the log.
             if began.elapsed() > ASK_AFTER {
                 *excused.lock() = Instant::now();
+            }
+            if !hearing.is_log_away() {
+                hearing.is_back.notify_waiters();
             }
             // Held so that a batch cannot come between the judgement and its effects.
             let last = hearing.last.lock();

@@ -130,9 +130,22 @@ impl Serve {
         Serve { is_for_channel: true, ..self }
     }
 
-    /// Fails as [`Serve::health`] does for anything but a channel. First rows count as current, so they need it.
-    pub fn hears_log(&self) -> Result<(), Refusal> {
-        self.front.health()
+    /// Makes attempts until one has not failed for want of the log. It makes none while the node does not hear that.
+    pub async fn through_outages<T, E: From<Refusal>, F: Future<Output = Result<T, E>>>(
+        &self,
+        attempt: impl Fn() -> F,
+        is_unavailable: fn(&E) -> bool,
+    ) -> Result<T, E> {
+        let hearing = &self.front.hearing;
+        loop {
+            if self.front.health().is_ok() {
+                match attempt().await {
+                    Err(error) if is_unavailable(&error) && hearing.is_log_away() => {}
+                    outcome => return outcome,
+                }
+            }
+            Box::pin(hearing.await_log()).await?;
+        }
     }
 
     /// Fails unless every worker of the node would take a channel.
@@ -155,9 +168,9 @@ impl Serve {
         (100.0 * self.workers.load()) as u8
     }
 
-    /// [`Arrivals::longest_wait`], on the worst of the node's workers.
+    /// How long the clients that are in the queue will have to wait, on the worst of the node's workers.
     pub fn queue_time(&self) -> std::time::Duration {
-        self.fronts().map(|front| front.arrivals.longest_wait()).max().unwrap_or_default()
+        self.fronts().map(|front| front.arrivals.backlog()).max().unwrap_or_default()
     }
 
     /// Says why, if live delivery on the node as a whole is far behind. Unlike [`Serve::health`] it refuses nobody,

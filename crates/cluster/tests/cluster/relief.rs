@@ -187,6 +187,24 @@ async fn a_node_that_is_stopping_gives_up_its_clients_a_share_at_a_time_if_anoth
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_is_stopping_waits_for_a_taker_that_is_busy_with_the_last_share() {
+    let (board, [leaving, other], began) = (Board::default(), <[Relief; 2]>::default(), Instant::now());
+    let is_busy = || (4..8).contains(&began.elapsed().as_secs());
+    let taker = || Punctuality { lag: SECOND * 2 * u32::from(is_busy()), ..on_time() };
+    let wait = async {
+        while leaving.hand_over(1000) {
+            sleep(SECOND / 10).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = wait => assert_eq!(began.elapsed().as_secs(), 19),
+        never = leaving.run(&board, on_time) => match never {},
+        never = other.run(&board, taker) => match never {},
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_fails_its_check_knows_whether_any_other_passes() {
     let (board, began) = (Arc::new(Board::default()), Instant::now());
     let nodes = [1, 3].map(|fails_at| {

@@ -38,7 +38,6 @@ where
     F: Future<Output = Result<T, Problem>>,
 {
     loop {
-        serve.hears_log()?;
         let mut ticket = serve.arrivals().enter(Need::Opening, 1).await;
         match ticket.run(pin!(open())).await {
             Err(problem) if problem == NO_MEMORY.into() => {}

@@ -57,7 +57,7 @@ async fn arrivals_get_all_of_an_idle_thread_a_quarter_of_a_busy_one_and_little_o
         (30, 2000, 0.01..0.05),
     ] {
         let (arrivals, mut openings) = (Arrivals::new(1), Openings::default());
-        arrivals.note_lag(lag_ms * MILLISECOND);
+        arrivals.tick(lag_ms * MILLISECOND);
         (0..9000).for_each(|_| openings.add(&arrivals, async {}));
         let mut from = None;
         while from.is_none_or(|(began, _): (Instant, _)| began.elapsed() < Duration::from_secs(5)) {
@@ -109,6 +109,20 @@ async fn a_new_query_passes_a_takeover_and_those_who_lack_a_change_pass_those_wh
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_takeover_gets_three_quarters_of_the_time_however_long_the_steps_of_new_queries_are() {
+    let (arrivals, mut openings, mut takeovers) = (Arrivals::new(1), Openings::default(), JoinSet::new());
+    (0..3000).for_each(|_| openings.add(&arrivals, async {}));
+    for arrivals in vec![arrivals; 3000] {
+        takeovers.spawn(async move {
+            arrivals.enter(Need::Takeover, 12).await.run(async { work(MILLISECOND) }).await
+        });
+    }
+    takeovers.join_all().await;
+    let opened = openings.waits.lock().len();
+    assert!((800..1300).contains(&opened), "{opened}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn queries_that_wait_for_a_locked_table_are_bounded_and_soon_let_others_pass() {
     let (arrivals, mut openings) = (Arrivals::new(1), Openings::default());
     let begun = Arc::new(AtomicUsize::new(0));
@@ -126,12 +140,24 @@ async fn queries_that_wait_for_a_locked_table_are_bounded_and_soon_let_others_pa
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_backlog_falls_once_no_more_arrive() {
+    let (arrivals, mut openings, mut backlogs) = (Arrivals::new(1), Openings::default(), Vec::new());
+    (0..10_000).for_each(|_| openings.add(&arrivals, async {}));
+    for _ in 0..90 {
+        sleep(TICK).await;
+        arrivals.tick(Duration::ZERO);
+        backlogs.push(arrivals.backlog().as_secs());
+    }
+    assert!(backlogs[45] >= 4 && backlogs[85] <= 1, "{backlogs:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn those_who_leave_give_up_their_places_and_their_work_never_begins() {
     let (arrivals, mut openings) = (Arrivals::new(1), Openings::default());
     (0..PLACES).for_each(|_| openings.add(&arrivals, pending()));
     (0..1000).for_each(|_| openings.add(&arrivals, async { unreachable!("its client has left") }));
     sleep(BRIEF / 2).await;
-    assert_eq!(arrivals.longest_wait(), BRIEF / 2);
+    assert_eq!(arrivals.backlog(), BRIEF / 2);
     openings.tasks.abort_all();
     while let Some(outcome) = openings.tasks.join_next().await {
         assert!(outcome.unwrap_err().is_cancelled());

@@ -8,7 +8,7 @@ fn doors(rig: &Rig) -> [Arc<Door>; 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_channel_resumes_as_behind_while_no_node_hears_the_log_and_nothing_else_is_answered() {
+async fn a_channel_resumes_as_behind_while_no_node_hears_the_log_and_its_new_queries_wait() {
     for is_shared in [true, false] {
         let (rig, url) = (Rig::new().await, url(&visible_to(0)));
         let start = rig.door.get(&format!("{url}&offset=now"), "identity").await;
@@ -37,14 +37,15 @@ async fn a_channel_resumes_as_behind_while_no_node_hears_the_log_and_nothing_els
             );
             assert_eq!(all.last().unwrap()["type"], "checkpoint");
             add(channel, 1, &visible_to(0));
-            assert_eq!(frames(channel).await[0]["status"], 503);
+            assert!(frames(channel).await.is_empty(), "a new query waits");
         }
 
         rig.world.0.lock().log_is_silent = false;
         rig.world.commit([put(TASKS, 2, 1, 0)]);
         for channel in &mut channels {
             let all = frames_during(channel, &rig.world, 5).await;
-            assert_eq!(all.iter().filter(|it| it["type"] == "changes").count(), 1, "{all:?}");
+            let count = |kind: &str| all.iter().filter(|it| it["type"] == kind).count();
+            assert_eq!(["changes", "page", "ended"].map(count), [1, 1, 0], "{all:?}");
             assert!(
                 all.last().is_some_and(|it| it["type"] == "checkpoint" && it["behind"] != true),
                 "{all:?}"
