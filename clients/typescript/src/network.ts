@@ -264,7 +264,9 @@ export class Network {
       const answer = await this.#ask(life, place, failures > 0 ? { cache: "reload" } : {}, divert)
       if (answer) this.#dispatch(answer.event)
     }
-    await askHttp(() => failures === 0 && !handle && !spare && this.#openOnChannel(life, () => void askHttp()))
+    // A node that has asked for a later attempt would keep the query waiting on the channel, at no cost.
+    const mayUseChannel = failures === 0 || !!life.retryAfter
+    await askHttp(() => mayUseChannel && !handle && !spare && this.#openOnChannel(life, () => void askHttp()))
   }
 
   /** Returns whether the channel has been asked for the first sync. */

@@ -27,6 +27,26 @@ story(
 )
 
 story(
+  "a query that a busy node has put off over HTTP goes back to the channel, to wait there",
+  async (world) => {
+    world.engine.opens = true
+    world.open("notes")
+    await world.agrees()
+    world.open("others:0:8")
+    await world.clock.pass(0)
+    world.client.reconnect()
+    await world.clock.pass(0)
+    const [request] = world.engine.requests
+    request!.answer(new Response("{}", { status: 503, headers: { "retry-after": "1" } }))
+    const requests = () => world.engine.log.filter((it) => typeof it === "string" && it.includes("others")).length
+    const earlier = requests()
+    await world.agrees(5000)
+    assert.equal(requests(), earlier)
+  },
+  { transport: "websocket" },
+)
+
+story(
   "`grow` waits for a larger window that is withdrawn as soon as it has come",
   async (world) => {
     const list = world.open("numbers:0:1")
