@@ -35,8 +35,8 @@ pub fn batches(mut orders: UnboundedReceiver<Up>, began: Instant) -> impl Stream
             while let Some(up) = next.take() {
                 due = due.min(match up {
                     // It would otherwise limit how fast a page is sent.
-                    Up::Credit(..) => began,
-                    Up::Order(_, Order::Add(_)) => paces[1].pause_until().unwrap_or(began),
+                    Up::Credit { is_awaited: true, .. } => began,
+                    Up::Credit { .. } | Up::Order(_, Order::Add(_)) => paces[1].pause_until().unwrap_or(began),
                     _ if up.awaited_by().is_some() => paces[0].pause_until().unwrap_or(began),
                     _ => due,
                 });
@@ -76,4 +76,19 @@ async fn a_lone_order_goes_at_once_and_a_stream_of_them_in_few_batches() {
     let sent = Vec::from_iter(sent.await.unwrap().iter().map(|it| (it.age.as_millis(), it.messages.len())));
     assert_eq!((sent[0], sent[1].1), ((5, 2), 1));
     assert!(sent.len() < 130 && sent.iter().map(|it| it.1).sum::<usize>() == 1003, "{sent:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn credit_is_gathered_unless_the_rest_of_a_page_waits_for_it() {
+    for (is_awaited, expected) in [(true, 200..=200), (false, 25..=32)] {
+        let (sender, orders) = futures::channel::mpsc::unbounded();
+        let sent = tokio::spawn(batches(orders, Instant::now()).count());
+        for id in 0..200 {
+            sender.unbounded_send(Up::Credit { id, bytes: 1, is_awaited }).unwrap();
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        drop(sender);
+        let sent = sent.await.unwrap();
+        assert!(expected.contains(&sent), "{sent}");
+    }
 }

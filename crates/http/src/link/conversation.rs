@@ -222,7 +222,8 @@ impl Inbox {
     fn note_written(&self, state: &mut State, bytes: usize, mark: Mark) {
         (state.mark, state.written) = (mark, state.written + bytes as u32);
         if state.written >= CREDIT_BYTES / 2 {
-            (self.link.send)(Up::Credit(self.id, std::mem::take(&mut state.written)));
+            let bytes = std::mem::take(&mut state.written);
+            (self.link.send)(Up::Credit { id: self.id, bytes, is_awaited: !mark.is_resumable() });
         }
     }
 

@@ -25,7 +25,12 @@ pub enum Up {
     },
     Order(ConversationId, Order),
     /// So many more bytes have gone to the socket.
-    Credit(ConversationId, u32),
+    Credit {
+        id: ConversationId,
+        bytes: u32,
+        /// Whether they end inside a page or a transaction, whose rest may be waiting for this.
+        is_awaited: bool,
+    },
     Detach(ConversationId),
 }
 
@@ -36,7 +41,7 @@ impl Up {
             Up::Attach { .. }
             | Up::Detach(_)
             | Up::Order(_, Order::Keep(..) | Order::Forget(_) | Order::Expect(_) | Order::Remove(_)) => None,
-            Up::Order(id, _) | Up::Credit(id, _) => Some(*id),
+            Up::Order(id, _) | Up::Credit { id, .. } => Some(*id),
         }
     }
 }

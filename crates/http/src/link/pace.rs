@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::messages::ConversationId;
 
 pub const INTERVAL: Duration = Duration::from_millis(2);
-/// That of orders which open a query, whose client waits much longer for the rows anyway.
+/// That of orders which open a query, whose client waits much longer for the rows anyway, and of most credit.
 pub const OPENING_INTERVAL: Duration = Duration::from_millis(8);
 /// So many messages may go before the interval applies.
 const BURST: u32 = 3;

@@ -61,7 +61,7 @@ impl Peer {
                     .filter(|it| !it.task.is_finished())
                     .map(|it| it.line.give_order(order))
             }
-            Up::Credit(id, bytes) => {
+            Up::Credit { id, bytes, .. } => {
                 conversations.get(&id).into_iter().for_each(|it| it.line.give_credit(bytes))
             }
             Up::Detach(id) => _ = conversations.remove(&id),
