@@ -25,9 +25,11 @@ The floor is the `send`: 17 µs here, where each write finds its socket cold and
 | An edge may have huge pages. | A delivery took 18.0 and 19.0 µs with them, and 20.5 and 19.0 without, in turn. A connection takes 0.5 KiB more. The gain is within the noise, and we kept it on the evidence of [the serve nodes](with-postgres.md). |
 | One process has one link, and other threads help only with a turn of 128 writes or more. Each thread had had its own, so a commit for 20 clients woke them all. | With 6,000 WebSockets over TLS in teams of 20, at 1,000 commits a second, a delivery went from 62 µs to 59. `4bf6f264` took 58. A connection and its own subscription went from 23.1 KiB to 18.5, against 19.0. |
 | The codec remembers only texts of 1 KiB or more between messages. | Not measured alone. |
-| A node [gathers for up to 6 ms](../crates/http/src/link/pace.rs) as its workers get busy, and for 4 ms if it has 32 edges. New queries are gathered for 8 ms. | Not measured. |
+| A node [gathers for up to 6 ms](../crates/http/src/link/pace.rs) as its workers get busy, and for 4 ms if it has 32 edges. New queries, and credit that nothing waits for, are gathered for 8 ms. | Not measured alone. A message costs its two ends about 50 µs, and a link sent up to 500 a second each way. |
 | After it has let other tasks run, the loop of writes goes on for as long as they did. An edge writes a silent worker's heartbeat without waking the connection's task, after 4.3 to 4.5 s and not 4.5 to 5. | Both are for an edge whose queue of tasks is long. Neither was measured under overload. |
-| An edge with TLS has four threads and not two. A handshake's tickets and the upgrade's answer go with the first frame. | At a tenth of `screens`, a killed edge's clients were current after 1.1 s, where it had been 2.3. Other changes lay between those runs. |
+| An edge with TLS has four threads and not two. A handshake's tickets and the upgrade's answer go with the first frame. | At a tenth of `screens`, a killed edge's clients were current after 1.1 s, where it had been 2.3. Other changes lay between those runs. With 14,000 clients on one edge, four threads took 0.52 and 0.58 core, and two took 0.50. |
+
+On an idle machine, `9e18d8ca` ran the standard mix at full size on 5.9 cores, of which the edges had 2.8 where they had had 4.3. It has all of these but the longer gathering and the shorter jitter, and others' work on the log.
 
 ### Why the polls are safe
 
@@ -51,4 +53,5 @@ The streams are found by handle and offset, and not by connection, so they also 
 
 - In one process a delivery is far from half of Centrifugo's cost. Its `send` is 30%, its worker 27%, and most of the rest is paid for each commit.
 - A long poll still costs an edge twice what an event does, in parsing and authorising its request.
+- An opened query costs an edge about 240 µs. Authorising and recording it is 65, the rest of its task 60, waking threads 55, and the link 45. Authorising takes half as long when twelve queries come together, so much of this is cold caches.
 - An edge's fixed bytes for a connection with TLS are about 8 KiB. The rest is its queries and its user.
