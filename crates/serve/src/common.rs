@@ -23,8 +23,8 @@ const CONCURRENT_PATH_CHANGES: usize = 4;
 const CONCURRENT_LONG_FILTERS: usize = 2;
 /// Every new stream waits for a reading of the source's head, which costs several processes more than the stream's first
 /// rows do. So a node that has this many waiting for each reading leaves this long between two.
-const HEAD_CROWD: u32 = 3;
-const HEAD_INTERVAL: Duration = Duration::from_millis(12);
+const HEAD_CROWD: u32 = 6;
+const HEAD_INTERVAL: Duration = Duration::from_millis(8);
 /// The memory for the large rows that have been read for first syncs, and that an engine has not finished with.
 pub(crate) const LARGE_ROWS_BYTES: usize = 256 << 20;
 

@@ -122,11 +122,11 @@ async fn many_new_streams_share_a_reading_of_the_source_and_a_lone_one_does_not_
             let began = Instant::now();
             serve.pass_source(epoch).await.map(|()| began.elapsed())
         });
-        if count % 2 == 1 {
-            sleep(Duration::from_millis(2)).await;
+        if count % 4 == 3 {
+            sleep(Duration::from_millis(1)).await;
         }
     }
     let longest = waits.join_all().await.into_iter().map(Result::unwrap).max().unwrap();
     let readings = world.0.lock().head_readings;
-    assert!(readings < 100 && longest < Duration::from_millis(15), "{readings} readings, {longest:?}");
+    assert!(readings < 40 && longest < Duration::from_millis(10), "{readings} readings, {longest:?}");
 }

@@ -191,6 +191,38 @@ async fn nor_does_that_of_a_member_who_has_just_been_removed() {
 }
 
 /// A shape's own limit is a permission, and this user has had only the smallest until now.
+/// Each query of a channel waits for a reading that began after it was added, whatever its earlier queries have had.
+#[tokio::test]
+async fn nor_does_a_query_that_such_a_member_opens_on_their_channel() {
+    let shapes = "shapes.docs = { table = 'docs', where = 'org IN (SELECT org FROM members WHERE person = $1)', \
+        params = [{ claim = 'sub' }] }";
+    let members = format!("{DOCS}; CREATE TABLE members (person text PRIMARY KEY, org text)");
+    let (world, _file) = world_with(shapes, &members, &FLAGS[..2]).await;
+    world.sql("ALTER SYSTEM SET wal_writer_delay = '10s'").await;
+    world.sql("SELECT pg_reload_conf()").await;
+    let open = json!({ "type": "open", "token": signed(KEY.as_bytes(), json!({ "sub": "eve" })) });
+    let (mut channel, mut id) = (Channel::open(&world.client, Transport::WebSocket, &[open]).await, 0);
+    let mut has_rows = async || {
+        id += 1;
+        let url = format!("/v1/shapes/docs?where=id%2B{id}%3E0");
+        channel.send(json!({ "type": "add", "id": id, "url": url, "offset": "-1" })).await;
+        loop {
+            let frame = channel.frame().await;
+            assert!(frame["type"] != "ended", "{frame}");
+            if frame["type"] == "page" {
+                break frame["messages"] != json!([]);
+            }
+        }
+    };
+    assert!(!has_rows().await);
+    for _ in 0..5 {
+        world.sql("INSERT INTO members VALUES ('eve', 'acme')").await;
+        assert!(has_rows().await);
+        world.sql("SET synchronous_commit = off; DELETE FROM members").await;
+        assert!(!has_rows().await);
+    }
+}
+
 #[tokio::test]
 async fn a_named_window_does_not_grow_into_the_past_of_another_shape() {
     let docs = "table = 'docs', where = 'org = $1', params = [{ claim = 'org' }]";
