@@ -63,8 +63,8 @@ pub struct Config {
     pub tuning: Tuning,
     /// The most workers that the node may have.
     pub workers: usize,
-    /// Another worker is started once each of `n` has `n` times this many subscriptions, up to three times, or has long been
-    /// busy for half of its time. Narrowed queries count for a tenth each, with those that it stands by for.
+    /// Another worker is started once `n` have on average `n` times this many subscriptions, up to three times, or all have long
+    /// been busy for half of its time. Narrowed queries count for a tenth each, with those that it stands by for.
     pub worker_queries: usize,
     /// How many queries of each [need](crate::Need) a worker may be taking on at once. Tests lower it, to have clients wait.
     pub arriving_queries: usize,

@@ -53,7 +53,7 @@ impl Placement {
         Placement { step, most_seats, seats: Map::default(), loads: Vec::new(), full_for: Duration::ZERO }
     }
 
-    /// `add_worker` is called if all are full, and says whether it has started another.
+    /// `add_worker` is called if they are full on average, and says whether it has started another.
     pub fn place(&mut self, user: u64, add_worker: impl FnOnce() -> bool) -> Seat {
         if let Some((seat, is_in_use)) = self.seats.get_mut(&user)
             && !is_closed(&self.loads, **seat)
@@ -64,7 +64,9 @@ impl Placement {
         let open = Vec::from_iter((0..self.loads.len()).filter(|it| !is_closed(&self.loads, *it)));
         let emptiest = open.iter().copied().min_by(|a, b| self.fullness(*a).total_cmp(&self.fullness(*b)));
         let mut worker = emptiest.expect("the worker with the largest views is open");
-        let is_due = self.full_for >= self.patience() || open.iter().all(|it| self.has_most_queries(*it));
+        // In a wave the newest worker cannot take everybody, so the others would grow for as long as it took to fill.
+        let queries: usize = self.loads.iter().map(|(load, newcomers)| load.queries + newcomers).sum();
+        let is_due = self.full_for >= self.patience() || queries >= self.loads.len() * self.most_queries();
         if open.len() == self.loads.len() && is_due && add_worker() {
             (worker, self.full_for) = (self.loads.len(), Duration::ZERO);
             self.measure(worker, Load::default());
@@ -112,7 +114,7 @@ impl Placement {
     fn fullness(&self, worker: usize) -> f64 {
         let (Load { queries, busy, .. }, newcomers) = self.loads[worker];
         let count = (queries + newcomers) as f64;
-        count / self.most_queries() as f64 + busy / BUSY * (count + 1.0) / (queries + 1) as f64
+        count / self.most_queries() as f64 + busy * (count + 1.0) / (queries + 1) as f64
     }
 
     pub fn measure(&mut self, worker: usize, load: Load) {
@@ -147,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn another_worker_is_started_only_when_all_are_full_of_queries_or_have_long_been_full_of_work() {
+    fn another_worker_is_started_only_when_they_are_full_of_queries_or_all_have_long_been_full_of_work() {
         for (queries, [busy, running], seconds, expected) in [
             (199, [0.4; 2], 99, 1),
             (200, [0.0; 2], 0, 2),
@@ -155,11 +157,18 @@ mod tests {
             (1, [0.5; 2], 6, 2),
             (1, [1.0, 0.6], 99, 1),
         ] {
-            let full = Load { queries: 1000, ..Load::default() };
+            let full = Load { queries: 200, ..Load::default() };
             let mut placement = with_loads([full, Load { queries, busy, running, ..Load::default() }]);
             placement.pass(Duration::from_secs(seconds));
             assert_eq!(*placement.place(7, || true), expected);
         }
+    }
+
+    #[test]
+    fn the_others_do_not_overflow_while_the_newest_is_too_busy_to_fill() {
+        let (full, newest) =
+            (Load { queries: 390, ..Load::default() }, Load { queries: 10, busy: 1.0, ..Load::default() });
+        assert_eq!(*with_loads([full, newest]).place(7, || true), 2);
     }
 
     #[test]
