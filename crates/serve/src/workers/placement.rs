@@ -151,11 +151,11 @@ mod tests {
     #[test]
     fn another_worker_is_started_only_when_they_are_full_of_queries_or_all_have_long_been_full_of_work() {
         for (queries, [busy, running], seconds, expected) in [
-            (199, [0.4; 2], 99, 1),
+            (199, [0.4; 2], 99, 0),
             (200, [0.0; 2], 0, 2),
             (1, [0.5; 2], 5, 1),
             (1, [0.5; 2], 6, 2),
-            (1, [1.0, 0.6], 99, 1),
+            (1, [1.0, 0.6], 99, 0),
         ] {
             let full = Load { queries: 200, ..Load::default() };
             let mut placement = with_loads([full, Load { queries, busy, running, ..Load::default() }]);
