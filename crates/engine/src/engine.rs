@@ -194,6 +194,11 @@ impl Engine {
         self.worker.subscriptions.get(id).map(|it| it.plan)
     }
 
+    /// See [`Input::ForUser`].
+    pub fn user_of(&self, id: SubscriptionId) -> u32 {
+        self.worker.subscriptions.get(id).map_or(0, |it| it.user)
+    }
+
     /// Whether a subscription that has gone live is still reading the rows that it starts from.
     pub fn is_opening(&self, id: SubscriptionId) -> bool {
         self.plan_of(id).is_some_and(|plan| self.live.is_opening(plan, id)) || self.is_opening_relations(id)

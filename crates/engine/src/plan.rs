@@ -27,6 +27,8 @@ pub struct SharedPlan {
     pub related_families: Vec<Vec<Vec<FamilyId>>>,
     /// The columns of the outer table that it reads or returns, unless that is all of them.
     pub used_slots: Option<Arc<[Slot]>>,
+    /// [`Plan::tests_only_rows`].
+    pub tests_only_rows: bool,
     /// The work of deciding one narrow row.
     row_cost: usize,
     /// The greatest limit that any of its subscriptions has had.
@@ -81,6 +83,7 @@ impl SharedPlan {
         let used = BTreeSet::from_iter(used.chain(plan.table.primary_key.iter().copied()));
         SharedPlan {
             used_slots: (used.len() < plan.table.columns.len()).then(|| used.into_iter().collect()),
+            tests_only_rows: plan.tests_only_rows(),
             plan,
             is_scope: false,
             tuning,

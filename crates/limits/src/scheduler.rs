@@ -163,6 +163,10 @@ impl Fuel {
         self.scheduler.poll_spend((self.priority, self.user), units(cost), context)
     }
 
+    pub fn user(&self) -> u32 {
+        self.user
+    }
+
     pub fn priority(&self) -> Priority {
         self.priority
     }

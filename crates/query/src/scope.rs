@@ -153,6 +153,15 @@ impl Plan {
         !path.index.by.is_multivalued() && children.all(|child| path.keys == Keys::Values(child))
     }
 
+    /// Whether its subqueries only choose the groups, and all that it asks besides is [everyday](Expr::is_everyday). Its
+    /// [permission](Plan::permission) then needs no values, and is all that a row of those groups must pass.
+    pub fn tests_only_rows(&self) -> bool {
+        let mut conditions = conjuncts(&self.outer().fixed).iter().chain(conjuncts(&self.outer().varying));
+        self.asks_only_for_keys(Plan::OUTER)
+            && self.selects[Plan::OUTER + 1..].iter().all(|select| select.keyed)
+            && conditions.all(|it| matches!(it.op, Op::In { .. }) || it.is_everyday())
+    }
+
     /// Whether every row that its access paths reach is in its result.
     pub fn admits_whole_groups(&self) -> bool {
         self.outer().keyed && conjuncts(&self.outer().fixed).is_empty()

@@ -10,6 +10,7 @@ use sv_limits::Fuel;
 use sv_model::{Page, Priority, Row, SourceHistory, Want};
 use sv_ports::{Outage, Read, Reserved, Room, SharedReading, Store, StoreError, Tab, Turn, Turns};
 use sv_rows::RowCache;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,6 +22,11 @@ const QUEUE_TIME: Duration = Duration::from_secs(10);
 const ASK_AFTER: Duration = Duration::from_secs(2);
 /// A row is large if it has more than this, and more than its page was to have.
 const LARGE_ROW_BYTES: usize = 4 << 20;
+
+/// A user may have this many later pages at the store at once. A store works on four to eight reads of each priority.
+const LATER_PAGES_PER_USER: usize = 2;
+/// Users are divided into so many classes for that, by their numbers.
+const USER_CLASSES: usize = 251;
 
 /// What the engine has asked for.
 pub(crate) enum Order {
@@ -45,6 +51,8 @@ pub(crate) struct Gateway {
     /// The second are for resumed windows' first rows. Those come one for each window, and any other read may be for a thousand
     /// subscriptions, which must not wait behind them all.
     turns: [Turns; 2],
+    /// By the class of their user. The first page of a read is short, or waits for Postgres. The store's time goes to later ones.
+    later_pages: Vec<Semaphore>,
     large_rows: Arc<Room>,
     is_out_of_reach: SharedReading<bool>,
 }
@@ -82,6 +90,7 @@ impl Reads {
         let (gateway, tab) = (self.gateway.clone(), first_tab.or(tab));
         let kept_tab = tab.clone();
         let (is_filtered_later, columns) = (engine.first_sync_of(id).is_some(), engine.columns_for(id));
+        let user = asker.map_or(0, |asker| engine.user_of(asker));
         let payer = asker.and_then(shared).unwrap_or_default();
         let task = self.tasks.spawn(async move {
             if !delay.is_zero() {
@@ -104,7 +113,7 @@ impl Reads {
                     payer.source_bytes.fetch_add(dropped.filled_bytes, Relaxed);
                 }
             };
-            let (outcome, room) = match gateway.read_within_room(&gateway.rows, read, charge).await {
+            let (outcome, room) = match gateway.read_within_room(&gateway.rows, (read, user), charge).await {
                 Ok((page, Some(room))) if is_filtered_later => {
                     (Ok(carrying(page, limit_bytes, Some(room))), None)
                 }
@@ -160,7 +169,8 @@ impl Gateway {
         };
         let turns = [Turns::new(count), Turns::new(count)];
         let is_out_of_reach = SharedReading::new(Duration::from_millis(250));
-        Arc::new(Gateway { rows, lease, turns, large_rows, is_out_of_reach })
+        let later_pages = (0..USER_CLASSES).map(|_| Semaphore::new(LATER_PAGES_PER_USER)).collect();
+        Arc::new(Gateway { rows, lease, turns, later_pages, large_rows, is_out_of_reach })
     }
 
     pub fn rows(&self) -> &RowCache {
@@ -177,7 +187,7 @@ impl Gateway {
         let charge =
             |dropped: Page| _ = payer.map(|it| it.source_bytes.fetch_add(dropped.filled_bytes, Relaxed));
         let (rows, limit_bytes) = (self.rows.for_narrowed_queries(fuel.clone()), read.limit_bytes);
-        Ok(match self.read_within_room(&rows, read, charge).await? {
+        Ok(match self.read_within_room(&rows, (read, fuel.user()), charge).await? {
             (page, None) => page,
             (page, room) => carrying(page, limit_bytes, room),
         })
@@ -188,24 +198,24 @@ impl Gateway {
     async fn read_within_room(
         &self,
         rows: &RowCache,
-        read: Read,
+        (read, user): (Read, u32),
         discard: impl Fn(Page),
     ) -> Result<(Page, Reserved), StoreError> {
         if read.priority != Priority::FirstSync {
-            return Ok((self.read(rows, &read).await?, None));
+            return Ok((self.read(rows, &read, user).await?, None));
         }
         let large_bytes = |page: &Page| page.bytes_of_rows_over(LARGE_ROW_BYTES.max(read.limit_bytes));
         let wait =
             |reserving| async { timeout(QUEUE_TIME, reserving).await.map_err(|_| Outage::Overloaded.into()) };
-        self.large_rows.fit(|| self.read(rows, &read), large_bytes, discard, wait).await
+        self.large_rows.fit(|| self.read(rows, &read, user), large_bytes, discard, wait).await
     }
 
-    async fn read(&self, rows: &RowCache, read: &Read) -> Result<Page, StoreError> {
+    async fn read(&self, rows: &RowCache, read: &Read, user: u32) -> Result<Page, StoreError> {
         // A hit does not wait behind the store's slow reads, and holds no turn while it waits for fuel.
         if let Some(page) = rows.hit(read).await {
             return Ok(page);
         }
-        let _turn = self.turn(read).await?;
+        let _turns = (self.turn_of_user(read, user).await, self.turn(read).await?);
         if read.priority != Priority::Move {
             return rows.read(read.clone()).await;
         }
@@ -217,6 +227,14 @@ impl Gateway {
                 Err(_) => patience *= 2,
             }
         }
+    }
+
+    /// Everybody's reads queue together at the store, so a user with many long searches must bring them a few at a time.
+    async fn turn_of_user(&self, read: &Read, user: u32) -> Option<SemaphorePermit<'_>> {
+        let is_later =
+            read.after.is_some() || matches!(&read.want, Want::Ordered { range, .. } if range.from.is_after);
+        (is_later && user != 0 && read.priority != Priority::Move).then_some(())?;
+        self.later_pages[user as usize % USER_CLASSES].acquire().await.ok()
     }
 
     async fn turn(&self, read: &Read) -> Result<Turn, Outage> {
@@ -266,6 +284,43 @@ mod tests {
         }
     }
 
+    /// It takes a second for a page, and works on two more than one user may bring.
+    struct Slow(Semaphore);
+
+    #[async_trait::async_trait]
+    impl Store for Slow {
+        async fn read(&self, _: Read) -> Result<Page, StoreError> {
+            let _turn = self.0.acquire().await;
+            sleep(Duration::from_secs(1)).await;
+            Ok(Page::default())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_users_many_long_reads_leave_the_store_free_for_others() {
+        let rows = Config::default().row_cache(Arc::new(Slow(Semaphore::new(LATER_PAGES_PER_USER + 2))));
+        let (gateway, began) =
+            (Gateway::new(rows, QUEUE_TIME, Arc::new(Room::new(LARGE_ROWS_BYTES))), Instant::now());
+        let group = sv_model::Group { arrangement: sv_model::ArrangementId(1), key: Default::default() };
+        let read = Read {
+            history: SourceHistory::default(),
+            groups: Vec::new(),
+            want: Want::Rows { at: Position(1) },
+            heard: Position(1),
+            after: Some(sv_model::Cursor { position: Position(1), group, primary_key: Default::default() }),
+            limit_bytes: 0,
+            priority: Priority::FirstSync,
+            tab: None,
+            filter: None,
+            columns: None,
+        };
+        let users = [1; 16].into_iter().chain([2]);
+        let reads =
+            users.map(async |user| gateway.read(&gateway.rows, &read, user).await.map(|_| began.elapsed()));
+        let times = futures::future::try_join_all(reads).await.unwrap();
+        assert_eq!([times[15], times[16]].map(|it| it.as_secs()), [8, 1]);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_first_sync_gets_no_huge_row_while_those_of_others_fill_the_room() {
         let rows = Config::default().row_cache(Arc::new(HugeRow));
@@ -284,7 +339,7 @@ mod tests {
                 filter: None,
                 columns: None,
             };
-            gateway.read_within_room(&gateway.rows, read, |dropped| {
+            gateway.read_within_room(&gateway.rows, (read, 0), |dropped| {
                 charged.set(charged.get() + dropped.filled_bytes)
             })
         };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use sv_model::{Order, Position, SortKey, Xid, planted};
-use sv_query::EvalError;
+use sv_query::{EvalError, Filter, Keys};
 
 use crate::budget::Budget;
 use crate::bundle::{Bundle, Cut};
@@ -46,6 +46,9 @@ pub struct Decisions {
     /// The rank that has been reached, if that place is a tournament's.
     rank: usize,
     memo: Memo,
+    /// How many candidates it has met, and once they are many, the conditions of the filter that need no view.
+    met: usize,
+    conditions: Option<Box<Filter>>,
     transactions: BTreeMap<Position, Transaction>,
 }
 
@@ -65,10 +68,23 @@ impl Decisions {
             });
         }
         let (place, rank, transactions) = Default::default();
-        // Such windows share their pages, and take rows from those without testing them.
+        // Such windows share their pages, and take rows from those without asking the views about them.
+        let shares_pages = summarised_select(plan).is_some()
+            || plan.tests_only_rows && matches!(plan.outer().paths[0].keys, Keys::Values(_));
         let storm_rows =
-            summarised_select(plan).map(|_| plan.tuning.storm_rows.get()).filter(|rows| *rows < most_events);
-        Decisions { after, most_events, storm_rows, todo, place, rank, memo, transactions }
+            Some(plan.tuning.storm_rows.get()).filter(|rows| shares_pages && *rows < most_events);
+        Decisions {
+            after,
+            most_events,
+            storm_rows,
+            todo,
+            place,
+            rank,
+            memo,
+            met: 0,
+            conditions: None,
+            transactions,
+        }
     }
 
     /// Returns whether every watched candidate has been decided. `watched` must be the same in every call.
@@ -154,6 +170,9 @@ impl Decisions {
     /// Decides a candidate whose key is watched. Returns false if its transaction is left out from that key on.
     fn take(&mut self, reader: Reader<'_>, entry: &Entry, budget: &mut Budget) -> Result<bool, EvalError> {
         let Entry { key, candidate, .. } = entry;
+        if candidate.position > self.after && self.rejects(reader, candidate, budget) {
+            return Ok(true);
+        }
         match self.transactions.get_mut(&candidate.position) {
             Some(full) if reader.plan.tuning.events_per_row.count(full.events.len() >= self.most_events) => {
                 if !planted!("window-large-transaction-uncut") {
@@ -172,6 +191,23 @@ impl Decisions {
             outcome => outcome?,
         }
         Ok(true)
+    }
+
+    /// Whether the row plainly fails the filter before and after its transaction. A window with a rare filter watches many such rows.
+    fn rejects(&mut self, reader: Reader<'_>, candidate: &Candidate, budget: &mut Budget) -> bool {
+        self.met += 1;
+        if self.met == reader.plan.tuning.few_steps.get() + 1 && !reader.plan.outer().keyed {
+            self.conditions = reader.plan.outer().store_filter(reader.params).map(Box::new);
+        }
+        let (Some(conditions), mut steps) =
+            (self.conditions.as_ref().filter(|_| candidate.spread.is_none()), 0)
+        else {
+            return false;
+        };
+        let mut rows = candidate.before.iter().chain(&candidate.after);
+        let is_rejected = rows.all(|row| conditions.verdict(row.encoded(), &mut steps) == Some(false));
+        budget.charge(steps / 32);
+        is_rejected
     }
 
     fn decide(

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use sv_model::{Edge, Group, OrderedRange, Page, Position, SortKey, Want};
 use sv_query::{EvalError, Filter, Keys, Plan};
 
-use crate::budget::{Budget, Turn};
+use crate::budget::{Budget, Turn, filter_units};
 use crate::empty_groups::EmptyGroups;
 use crate::ids::SubscriptionId;
 use crate::interface::{ReadRequest, Reason};
@@ -60,6 +60,8 @@ pub struct FirstRows {
     streams: Vec<Stream>,
     /// Whether the filter is nothing but the choice of groups, apart from what it is for everybody.
     is_keyed: bool,
+    /// Otherwise, all that it asks besides, if that needs nothing but a row.
+    conditions: Option<Filter>,
     /// What is tested of the client's filter as the rows are read.
     narrowing: Option<Arc<Filter>>,
     memo: Memo,
@@ -98,6 +100,9 @@ impl FirstRows {
             others,
             streams,
             is_keyed: reader.plan.plan.selects.iter().all(|select| select.keyed),
+            conditions: (reader.plan.tests_only_rows && !reader.plan.outer().keyed)
+                .then(|| reader.plan.plan.permission(reader.params, &mut |_| None))
+                .flatten(),
             narrowing: reader.narrowing_filter(at, budget),
             memo,
             rows,
@@ -396,12 +401,16 @@ impl FirstRows {
         let reader = worker.reader(shared, self.subscription).expect("it was just seen");
         // A row that is in several of the groups comes once for each.
         let is_new = self.rows.last().is_none_or(|last| last.key != *key);
+        let mut steps = 0;
         let is_included = match self.is_keyed || !is_new {
             true => Ok(is_new && (for_margins.get().is_some() || reader.plan.outer().admits(row))),
-            false => reader.at(self.at, &mut self.memo).includes(row),
+            false => match self.conditions.as_ref().and_then(|it| it.verdict(row.encoded(), &mut steps)) {
+                Some(verdict) => Ok(verdict),
+                None => reader.at(self.at, &mut self.memo).includes(row),
+            },
         };
-        budget
-            .charge(reader.plan.cost(1, row.encoded().len()) + self.memo.take_steps() / 2 + key.count_work());
+        let work = self.memo.take_steps() / 2 + filter_units(steps) + key.count_work();
+        budget.charge(reader.plan.cost(1, row.encoded().len()) + work);
         let fails = match is_included {
             Ok(is_included) => is_included && self.ranges[0].order.is_too_long(row),
             Err(error) => error != NOT_HYDRATED,
