@@ -279,6 +279,20 @@ impl<'a> Round<'a> {
             planned => planned.unwrap_or_else(|error| panic!("{sql}: {error}")),
         };
         let answers = Model::run(&plan, &params, &self.rows).answers;
+        // Whoever reads the rows tests the everyday conditions in a form of their own, and may leave out no row that passes.
+        let (everyday, is_whole) = plan.everyday_narrowing(&params);
+        for (row, answer) in self.rows[&TableId(1)].iter().zip(&answers) {
+            let Some(verdict) = everyday.as_ref().and_then(|it| it.verdict(row.encoded(), &mut 0)) else {
+                continue;
+            };
+            let is_right = if verdict {
+                !is_whole || plan.narrowing_passes(row, &params, &0.into()) != Ok(false)
+            } else {
+                *answer != Ok(true)
+            };
+            assert!(is_right, "{sql} is prepared wrongly for {row:?}");
+            self.findings.count("rows that a prepared filter decides");
+        }
         let expected = verdicts.iter().enumerate().map(|(id, verdict)| match id % 3 {
             1 if is_clients || answers[id].is_ok() => Ok(false),
             _ => verdict.clone(),
