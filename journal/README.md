@@ -202,6 +202,9 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Screens at `73920182`](screens-at-73920182.md): the row cache and shared plans save 5% of the cores, first syncs are slower, and no size passes.
 - [Lenses](lenses.md): narrowed queries are derived from their named shape's subscription, exactly. They lost until plans were shared.
 - [Narrowed queries in large tenants](large-tenants.md): gaps for large moves, tallies that readers keep, and what a support desk costs.
+- [Filters that are tested in place](filters-in-place.md): searches and permissions are tested on encoded rows, and what a second application showed.
+- [Reading ahead](reading-ahead.md): a small arrangement is filled whole once its single fills have cost as much.
+- [Storms, hot rows and shares](fair-shares.md): a hopeless channel refetches, filtered windows share a storm's pages, and users take turns at the store.
 - [What one narrowed query costs](resting-lenses.md): a lens rests with its scope, is planned once, and lingers for its client.
 - [Tests that changed with the new path](tests-changed-with-the-new-path.md): what each no longer shows, by a reader who changed none.
 - [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.

@@ -86,6 +86,6 @@ Two scripts have windows with no named shape, which lenses do not serve. Each ra
 |---|--:|--:|
 | [400 filtered windows while projects change teams](bugs/moving-projects-makes-filtered-windows-late.md) | 2.4 s, and 4.0 s of CPU on 1.5 cores | **5.3 s, and 6.2 s of CPU on 1.1 cores** |
 | the same without filters | 0.7 s, and 1.5 s of CPU | 1.3 s, and 1.6 s of CPU |
-| [3,000 different windows in a storm](../tests/known-issues/late/storm-of-different-windows.mjs) | no result in 100 s | **12.3 s** |
+| [3,000 different windows in a storm](fair-shares.md#filtered-windows-share-a-storms-pages) | no result in 100 s | **12.3 s** |
 
 A node with so few queries has one worker, where the old engine gave a storm up to four threads. That may explain the time, but not the CPU, which was not looked into.

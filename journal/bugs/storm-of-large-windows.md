@@ -33,7 +33,7 @@ A window that is first of its kind copies its margin, which is kept for one tick
 
 `crates/engine/tests/engine/storms.rs`. The script passes. With the threshold taken away, 2,500 seeds of the random test of windows made 15,200 copies, and all states were exact.
 With a team for each user whose one task is far from the window, the 3,000 windows take 0.8 s on six cores. With that task at the top they take 6.6 s.
-Expected to fail: [`late/storm-of-different-windows`](../../tests/known-issues/late/storm-of-different-windows.mjs).
+The script `late/storm-of-different-windows` had that workload. It [passed later](../fair-shares.md#filtered-windows-share-a-storms-pages), and was removed.
 
 ## Second reading
 

@@ -406,6 +406,8 @@ impl Feed {
                 let earlier_pages = if self.is_current { 0 } else { self.pages_asked };
                 (self.head, self.is_current) = (self.client.head(), false);
                 self.pages_asked = earlier_pages.saturating_add(1);
+                // The wait for its first page is part of its trying.
+                self.note_backlog(&[]);
                 let from = self.progress.clone();
                 self.catching_up.insert(self.client.ask(|reply| Request::CatchUp {
                     from,

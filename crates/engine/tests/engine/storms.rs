@@ -193,6 +193,12 @@ fn the_members_of_a_team_do_not_each_decide_the_rows_of_a_storm() {
 }
 
 #[test]
+fn nor_do_they_if_their_windows_have_a_condition() {
+    let storm = storm_beside_own_teams(("AND id <> -5", 1000), -5000, 0);
+    assert!(matches!(storm, Storm { served: 100, copied: 0, work: ..360 }), "{storm:?}");
+}
+
+#[test]
 fn windows_do_not_wait_long_for_the_store_to_show_that_they_are_twins() {
     let storm = storm_beside_own_teams(("", 200), 5000, 10);
     assert_eq!((storm.served, storm.copied), (100, 0));

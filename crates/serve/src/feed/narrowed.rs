@@ -170,7 +170,7 @@ impl Feed {
             Err(Stop::Refused(refusal)) => Err(refusal),
             Err(Stop::GivesUp(reason)) => {
                 let own = self.client.own(&narrowed, reason).await?;
-                *self = Feed::at(own, self.progress.clone());
+                *self = Feed { backlog: self.backlog, ..Feed::at(own, self.progress.clone()) };
                 Ok(None)
             }
         }
