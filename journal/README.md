@@ -204,7 +204,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Narrowed queries in large tenants](large-tenants.md): gaps for large moves, tallies that readers keep, and what a support desk costs.
 - [Filters that are tested in place](filters-in-place.md): searches and permissions are tested on encoded rows, and what a second application showed.
 - [Reading ahead](reading-ahead.md): a small arrangement is filled whole once its single fills have cost as much.
-- [Storms, hot rows and shares](fair-shares.md): a hopeless channel refetches, filtered windows share a storm's pages, and users take turns at the store.
+- [Storms, hot rows and shares](fair-shares.md): filtered windows share a storm's pages, and users take turns at the store. A refetch does not rescue a hot row's team.
 - [What one narrowed query costs](resting-lenses.md): a lens rests with its scope, is planned once, and lingers for its client.
 - [Tests that changed with the new path](tests-changed-with-the-new-path.md): what each no longer shows, by a reader who changed none.
 - [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.

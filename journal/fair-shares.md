@@ -1,6 +1,6 @@
 # Storms, hot rows and shares
 
-Three changes keep one tenant's work from making the others late.
+Three changes were meant to keep one tenant's work from making the others late. The first is not enough.
 
 ## A hopeless channel refetches
 
@@ -14,7 +14,12 @@ Three changes keep one tenant's work from making the others late.
 
 A query refetches if it is still behind by the grace period after 5 s of catching up, and has been sent several times its result meanwhile. That is the rule for resumes, applied to a client that stayed.
 
-HOTROW
+**It does not end the hot row's script.** In three runs, the team was still 78 to 80 s late a minute after the row went quiet, and the two runs that counted refetches saw none. About 90% of all screens opened within 2 s, where 36% did in `4bf6f264`. A test in `large_tenants.rs` shows the rule at work, but there only the pages of catch-up are slow.
+
+The guess that the channels were the limit was wrong. At the end of a run, some 95 subscriptions on each node were still stalled in the engine, and only about 55 had been made to catch up. Each member's scope decides every version. Counting a backlog in the tail as well changed nothing, and was taken out again. Two things are left to try:
+
+- A scope that is behind by the grace period should leave its queue and go live at the head, so that a refetch has something to join.
+- The node starts the grace period again whenever it keeps an arrival waiting, which may be why no channel counted as old. That was not confirmed.
 
 ## Filtered windows share a storm's pages
 
