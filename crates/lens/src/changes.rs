@@ -27,7 +27,7 @@ const MOST_MISSES: u8 = 2;
 pub struct Memory {
     commons: Arc<dyn Commons>,
     needs_deleted_rows: bool,
-    /// Whether entering rows have ever pushed out all that it remembered of its window.
+    /// Whether entering rows have ever pushed out all that it remembered of its window, or look likely to.
     is_moving: bool,
     /// How many rows it has failed to look up since it last found one.
     misses: u8,
@@ -333,6 +333,7 @@ impl Lens {
         } else if !has_fence {
             (memory.window, memory.is_moving) = (None, true);
         } else if supplies.rows.is_some() {
+            memory.is_moving |= draft.has_new_head();
             memory.remember(self, &mut draft);
         } else {
             memory.update(self, &mut draft);

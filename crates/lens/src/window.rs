@@ -122,6 +122,13 @@ impl Window {
     }
 }
 
+impl Draft<'_> {
+    /// Whether it is full, and a row that the transaction wrote is now its first, as in a list of the newest rows.
+    pub fn has_new_head(&self) -> bool {
+        self.fence.is_some() && self.earlier == 0 && matches!(self.known.first(), Some(Kept::Written(..)))
+    }
+}
+
 fn start_of(row: &Kept<'_>) -> Option<u32> {
     if let Kept::Packed(start) = row { Some(*start) } else { None }
 }

@@ -139,8 +139,9 @@ pub struct Changes {
 }
 
 impl Changes {
-    fn of(id: ShapeId, feed: &Feed, chunk: Arc<[Event]>) -> Option<Changes> {
-        (!chunk.is_empty()).then(|| Changes::among(chunk.clone(), 0..chunk.len(), (id, feed.plan().clone())))
+    fn of(id: ShapeId, feed: &Feed, chunk: Arc<[Event]>) -> Option<Box<Changes>> {
+        let all = 0..chunk.len();
+        (!all.is_empty()).then(|| Changes::among(chunk, all, (id, feed.plan().clone())).into())
     }
 
     /// The chunk may have other shapes' events too.
@@ -209,7 +210,8 @@ pub(super) struct Slot<S: ChannelShape> {
     path_change: PathChange,
     /// How far it has read. It reads no further while it has unsent events, so it holds at most one chunk.
     progress: Progress,
-    unsent: Option<Changes>,
+    /// It is boxed, since most slots rest and have none.
+    unsent: Option<Box<Changes>>,
     /// Whether the subscription had nothing beyond `progress`, the last time that the channel read its shapes.
     is_drained: bool,
 }
@@ -393,12 +395,12 @@ impl<S: ChannelShape> Slot<S> {
     pub fn wake(&mut self, position: Position, unsent: Option<Changes>) {
         let feed = self.resting_feed();
         feed.pass_over(position);
-        (self.progress, self.unsent) = (feed.progress().clone(), unsent);
+        (self.progress, self.unsent) = (feed.progress().clone(), unsent.map(Box::new));
     }
 
     pub fn take_through(&mut self, position: Position) -> Option<Changes> {
         let all = self.unsent.take_if(|unsent| unsent.last_position() <= position);
-        all.or_else(|| self.unsent.as_mut()?.split_through(position))
+        all.map(|all| *all).or_else(|| self.unsent.as_mut()?.split_through(position))
     }
 
     /// Makes the shape a member at a checkpoint, if it can be one. Returns what the client has yet to be told.

@@ -190,6 +190,23 @@ async fn a_list_of_the_newest_rows_reads_once_however_many_enter_it() {
     assert_eq!(world.0.lock().reads, 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_list_of_the_newest_rows_that_has_been_resumed_reads_once_too() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7)]);
+    let start = world.commit((0..100).map(|task| put(TASKS, task, 7, 1)));
+    let serve = world.serve(with_lenses()).await;
+    let mut feed =
+        screen(&serve, 1, "assignee + 0 = 1 ORDER BY id DESC LIMIT 50").await.follow_to_send(start);
+    let refills = Metric::named("sharedview_window_refills_total");
+    let _recording = metrics::set_default_local_recorder(&refills);
+    for task in 100..200 {
+        let changes = changes_through(&mut feed, world.commit([put(TASKS, task, 7, 1)])).await.unwrap();
+        assert_eq!(changes, [(Operation::Delete, task - 50), (Operation::Insert, task)]);
+    }
+    assert_eq!(refills.count(), 1);
+}
+
 /// Without the row cache it reads twice to find that out, and then keeps its margin whole.
 #[tokio::test(start_paused = true)]
 async fn a_window_does_not_read_again_for_rows_that_leave_and_come_back() {
