@@ -1,6 +1,6 @@
 //! Chooses whether a narrowed query is derived from its scope, or gets a subscription of its own.
 //!
-//! A scope hears of every change to the rows that its user may see, and each of those wakes its clients. That is far less
+//! A scope hears of every change to the rows that its user may see, and each of those is tested for all its clients. That is far less
 //! than a subscription for each of a user's queries would cost. It is more if the query has a selective key of its own, or
 //! if thousands of clients would share that subscription.
 

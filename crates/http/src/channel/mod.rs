@@ -5,7 +5,7 @@
 //! POST that ends early.
 //!
 //! On a worker, the serve role's [`Channel`](sv_serve::Channel) decides what may be sent. There `session` admits each
-//! `member`, and writes the answers in the transport's `encoding`.
+//! `member`, and its `output` writes the answers in the transport's `encoding`.
 
 mod encoding;
 mod first_page;
