@@ -55,3 +55,4 @@ The streams are found by handle and offset, and not by connection, so they also 
 - A long poll still costs an edge twice what an event does, in parsing and authorising its request.
 - An opened query costs an edge about 240 µs. Authorising and recording it is 65, the rest of its task 60, waking threads 55, and the link 45. Authorising takes half as long when twelve queries come together, so much of this is cold caches.
 - An edge's fixed bytes for a connection with TLS are about 8 KiB. The rest is its queries and its user.
+- The simulation's long polls never reach a stream: its counter stayed at zero in 60 seeds each of `screens`, `users` and `faults`. The protocol's tests and Kestrel cover them, and in one run of Kestrel with two kills 53,799 were answered so, exactly.
