@@ -12,7 +12,7 @@ const RESOLUTION: i64 = 1000;
 /// Half a minute at least, which is more than the largest bucket.
 const MAX_COMMITS: usize = 1 << 15;
 const PERIOD: Duration = Duration::from_secs(1);
-const SAMPLES_PER_PERIOD: u64 = 200;
+const SAMPLES_PER_PERIOD: u64 = 1000;
 
 #[derive(Default)]
 pub(crate) struct Delays {

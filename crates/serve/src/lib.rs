@@ -34,7 +34,6 @@ mod feed;
 mod fetches;
 mod forms;
 mod front;
-mod gathering;
 mod hearing;
 mod held_pages;
 mod homes;

@@ -13,7 +13,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -23,10 +22,8 @@ use sv_ports::{Anchor, LogEvent, ResumePoint};
 use sv_rows::RowCache;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
-use tokio::time::timeout_at;
 
 use crate::common::Common;
-use crate::gathering::{Gathering, pause_for};
 use crate::named_shapes::{ShapesJudge, has_other_shapes};
 use crate::witnesses::KnownCommits;
 
@@ -149,21 +146,22 @@ impl Queue {
 pub(crate) struct SharedLog {
     common: Arc<Common>,
     queue: Mutex<Queue>,
-    /// The least time between two batches.
-    pause: Mutex<Duration>,
     has_grown: Notify,
     was_read: Notify,
 }
 
 impl SharedLog {
     pub fn new(common: Arc<Common>) -> Arc<SharedLog> {
-        let (queue, pause, has_grown, was_read) = Default::default();
-        Arc::new(SharedLog { common, queue, pause, has_grown, was_read })
+        let (queue, has_grown, was_read) = Default::default();
+        Arc::new(SharedLog { common, queue, has_grown, was_read })
     }
 
-    pub async fn fill(self: Arc<Self>, events: BoxStream<'static, LogEvent>, rows: RowCache) -> Infallible {
-        let (mut maker, mut gathering) = (KeyMaker::default(), Gathering::new());
-        let mut events = events.fuse();
+    pub async fn fill(
+        self: Arc<Self>,
+        mut events: BoxStream<'static, LogEvent>,
+        rows: RowCache,
+    ) -> Infallible {
+        let mut maker = KeyMaker::default();
         let has_room = |queue: &Queue| {
             queue.bytes_from(queue.fastest()) <= self.common.config.buffer_bytes / READ_AHEAD_SHARE
         };
@@ -171,46 +169,28 @@ impl SharedLog {
             while !has_room(&self.queue.lock()) {
                 self.was_read.notified().await;
             }
-            let event = match gathering.deadline() {
-                Some(deadline) => timeout_at(deadline, events.next()).await.ok(),
-                None => Some(events.next().await),
-            };
+            let Some(event) = events.next().await else { return std::future::pending().await };
             match event {
-                Some(Some(LogEvent::Batch(batch))) => {
+                LogEvent::Start(checkpoint) => {
+                    maker = KeyMaker::new(&checkpoint.catalog);
+                    rows.start(&checkpoint);
+                    self.add(News::Start(checkpoint));
+                }
+                LogEvent::Batch(batch) => {
                     let batch = maker.key(batch);
                     if let Some((_, catalog)) = batch.catalogs().next_back() {
                         maker = KeyMaker::new(catalog);
                     }
                     rows.follow(&batch);
-                    let pause = *self.pause.lock();
-                    gathering.take(batch, pause).for_each(|it| self.add(News::Batch(it)));
+                    self.add(News::Batch(batch));
                 }
-                Some(Some(LogEvent::Start(checkpoint))) => {
-                    gathering.release().into_iter().for_each(|it| self.add(News::Batch(it)));
-                    maker = KeyMaker::new(&checkpoint.catalog);
-                    rows.start(&checkpoint);
-                    self.add(News::Start(checkpoint));
-                }
-                // The deadline has come, or the log has ended.
-                _ => match gathering.release() {
-                    Some(batch) => self.add(News::Batch(batch)),
-                    None => return std::future::pending().await,
-                },
             }
+            self.has_grown.notify_waiters();
             consume_budget().await;
         }
     }
 
-    pub fn note_load(&self, busy_cores: f64) {
-        *self.pause.lock() = pause_for(busy_cores);
-    }
-
     fn add(&self, news: News) {
-        self.push(news);
-        self.has_grown.notify_waiters();
-    }
-
-    fn push(&self, news: News) {
         let (queue, config) = (&mut *self.queue.lock(), &self.common.config);
         let former = queue.catalog();
         let (end, bytes) = match &news {

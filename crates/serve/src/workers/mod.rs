@@ -176,7 +176,6 @@ impl Workers {
                 };
                 placement.measure(node.number, load);
             }
-            this.log.note_load(placement.mean_busy() * busy.len() as f64);
             placement.pass(elapsed);
             if swept.elapsed() >= this.common.config.linger + SWEEP {
                 placement.sweep();
