@@ -71,6 +71,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [One writer, and workers that only read](writer-and-workers.md): a task leaves requests for the owner of the views, and what still keeps workers on one thread.
 - [Workers on threads](workers-on-threads.md): the writer reads and routes each move once, and the workers decide side by side.
 - [Workers that are whole engines](whole-workers.md): one log and one set of limits for several engines, which never wait for each other, and where that does not scale.
+- [What following the log costs](following-the-log.md): keys are made once for the node, and a takeover needs workers in proportion to the users.
 - [A serve node under steady load](steady-load.md): a flat profile, two builds in one run, and resumes that made a long run late.
 - [Operators](operators.md): plain rows and windows behind one type, and events with a relation, a weight and several encodings.
 - [One tuning](tuning.md): every threshold counts when it is reached, and random tests shrink them until they are.
