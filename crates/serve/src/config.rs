@@ -66,7 +66,7 @@ pub struct Config {
     /// Another worker is started once `n` have on average `n` times this many subscriptions, up to three times, or all have long
     /// been busy for half of its time. Narrowed queries count for a tenth each, with those that it stands by for.
     pub worker_queries: usize,
-    /// How many queries of each [need](crate::Need) a worker may be taking on at once. Tests lower it, to have clients wait.
+    /// How many queries of each [need](crate::arrivals::Need) a worker may be taking on at once. Tests lower it, to have clients wait.
     pub arriving_queries: usize,
     /// Whether each worker has a thread. By default all are tasks of the caller's runtime, which a test with a paused clock
     /// needs. A real node has [`Config::with_workers`].
