@@ -72,6 +72,7 @@ mod templates;
 mod timeline;
 mod upkeep;
 mod watches;
+mod weighing;
 mod witnesses;
 mod workers;
 

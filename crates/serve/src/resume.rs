@@ -15,24 +15,15 @@
 //! [`Config::resume_grace`]: crate::config::Config::resume_grace
 //! [`Config::resume_bytes`]: crate::config::Config::resume_bytes
 
-use std::time::Duration;
-
-use sv_engine::Event;
-use sv_model::{Position, Row};
+use sv_model::Position;
 use sv_query::Charge;
-use tokio::time::timeout;
 
 use crate::client::Client;
 use crate::feed::Feed;
 use crate::shared::{ChangesWeight, RowsWeight};
 use crate::tail::Chunk;
+use crate::weighing::{ROWS_FACTOR, weigh_rows, weight_of};
 
-/// A client is sent up to this many times its rows in changes, on top of the fixed allowance.
-pub(crate) const ROWS_FACTOR: u64 = 8;
-/// About what the protocol adds to a row to make a message of it.
-const MESSAGE_BYTES: u64 = 200;
-/// Rows may have to come from Postgres, which a resume does not otherwise need. It waits only this long for a page.
-const PAGE_PATIENCE: Duration = Duration::from_secs(1);
 /// What a window or an aggregate is sent in any case. It is about what a refetch adds to a first sync.
 const REOPENING_BYTES: u64 = 1 << 10;
 
@@ -101,15 +92,6 @@ pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
         && front.recent.is_old(first_missed)
 }
 
-fn weight_of_row(row: &Row) -> u64 {
-    MESSAGE_BYTES + row.encoded().len() as u64
-}
-
-pub(crate) fn weight_of(events: &[Event]) -> u64 {
-    let rows = events.iter().filter_map(|it| it.candidate.after.as_ref().or(it.candidate.before.as_ref()));
-    rows.map(weight_of_row).sum()
-}
-
 /// The weight of the page and of all that follows it, if changes go on as densely as in the page's later half.
 fn estimate(page: &Chunk, head: Position) -> u64 {
     let later = &page.events[page.events.len() / 2..];
@@ -121,19 +103,6 @@ fn estimate(page: &Chunk, head: Position) -> u64 {
         u64::MAX
     } else {
         rest.saturating_add(weight_of(&page.events))
-    }
-}
-
-/// Stops counting at `limit`.
-pub(crate) async fn weigh_rows(client: &Client, at: Position, limit: u64) -> Option<u64> {
-    let (mut weight, mut after) = (0, None);
-    loop {
-        let page = timeout(PAGE_PATIENCE, client.first_sync(at, after)).await.ok()?.ok()?;
-        weight += page.rows.iter().map(weight_of_row).sum::<u64>();
-        after = page.more;
-        if after.is_none() || weight >= limit {
-            return Some(weight);
-        }
     }
 }
 

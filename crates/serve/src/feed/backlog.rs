@@ -9,7 +9,7 @@ use sv_engine::Event;
 use tokio::time::Instant;
 
 use super::Feed;
-use crate::resume::{ROWS_FACTOR, weigh_rows, weight_of};
+use crate::weighing::{ROWS_FACTOR, weigh_rows, weight_of};
 
 /// A client that has merely been asleep catches up within this time, and so is sent all that it missed.
 const TRYING_TIME: Duration = Duration::from_secs(5);
