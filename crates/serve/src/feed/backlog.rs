@@ -18,7 +18,7 @@ const LEAST_BYTES: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub(super) enum Backlog {
-    /// It has never been current, so [the rule for resumes](crate::resume) has been applied to it.
+    /// It has never been current, so the rule for resumes has been applied to it.
     #[default]
     Admitted,
     Recent,
