@@ -40,6 +40,8 @@ const BRIEF: Duration = Duration::from_millis(250);
 /// Once a client has waited this long, the newest go first, but for one in so many. In order, all would be late.
 const PATIENCE: Duration = Duration::from_millis(100);
 const OLDEST_EVERY: u64 = 8;
+/// A client that resumes is owed its changes, and will not go on to another screen. After this long the oldest get half.
+const OVERDUE: Duration = Duration::from_secs(1);
 
 /// What a client is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -411,7 +413,9 @@ impl Queue {
         let oldest = self.waiting.values().next().expect("somebody is waiting");
         let is_in_order =
             matches!(oldest.need, Need::Takeover | Need::Nothing) || now - oldest.since < PATIENCE;
-        let takes_oldest = is_in_order || self.served.is_multiple_of(OLDEST_EVERY);
+        let is_overdue = oldest.need == Need::Resume && now - oldest.since > OVERDUE;
+        let takes_oldest =
+            is_in_order || self.served.is_multiple_of(if is_overdue { 2 } else { OLDEST_EVERY });
         let next = if takes_oldest { self.waiting.pop_first() } else { self.waiting.pop_last() };
         next.expect("somebody is waiting")
     }

@@ -122,6 +122,24 @@ async fn a_takeover_gets_three_quarters_of_the_time_however_long_the_steps_of_ne
     assert!((800..1300).contains(&opened), "{opened}");
 }
 
+/// Those of the burst are left behind by the later ones, which come as fast as they are served.
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_resumes_is_served_in_time_though_newer_ones_keep_coming() {
+    let (arrivals, start, mut tasks) = (Arrivals::new(1), Instant::now(), JoinSet::new());
+    while start.elapsed() < Duration::from_secs(10) {
+        while tasks.len() <= 500 + start.elapsed().as_millis() as usize {
+            let (arrivals, began) = (arrivals.clone(), Instant::now());
+            tasks.spawn(async move {
+                arrivals.enter(Need::Resume, 1).await.run(async { work(MILLISECOND) }).await;
+                began.elapsed()
+            });
+        }
+        yield_now().await;
+    }
+    let longest = tasks.join_all().await.into_iter().max().unwrap();
+    assert!(longest < PROMISED_DELAY, "{longest:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn queries_that_wait_for_a_locked_table_are_bounded_and_soon_let_others_pass() {
     let (arrivals, mut openings) = (Arrivals::new(1), Openings::default());
