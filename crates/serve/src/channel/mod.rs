@@ -301,6 +301,10 @@ impl<S: ChannelShape> Channel<S> {
         loop {
             let mut has_advanced =
                 self.wakeup.take(context) | self.poll_cursor(context)? | self.poll_witness(context)?;
+            // A shape that is admitted after a restart would make the channel seem to be beyond what survived it.
+            if !self.slots.iter().all(|slot| slot.is_admitted()) && self.must_await_turn()? {
+                return Poll::Pending;
+            }
             for index in 0..self.slots.len() {
                 match self.slots[index].poll(&self.serve, context, &self.wakeup) {
                     Poll::Pending => {}
@@ -426,6 +430,14 @@ impl<S: ChannelShape> Channel<S> {
         self.ticket = Some(Box::new(front.arrivals.queue(Need::Takeover, self.shapes().count())));
         self.history = history;
         Ok(())
+    }
+
+    fn must_await_turn(&mut self) -> Result<bool, Refusal> {
+        self.check_node()?;
+        if self.ticket.is_some() {
+            self.wakeup.set();
+        }
+        Ok(self.ticket.is_some())
     }
 
     /// Takes each live shape as far as its subscription has come, and returns the node's frontier.

@@ -81,3 +81,29 @@ async fn a_restart_that_lost_nothing_closes_no_channel_and_renews_every_handle_b
     pass_time(&rig.world, 1).await;
     assert!(screens.iter().all(|it| ["changes", "ended", "closed"].map(|kind| it.count(kind)) == [2, 0, 0]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_close_one_whose_new_query_has_waited_for_it() {
+    let rig = Rig::new().await;
+    let mut channels = doors(&rig).map(|door| door.channels.open().unwrap());
+    for channel in &mut channels {
+        channel.to_node.unbounded_send(json!({ "type": "open" }).to_string()).unwrap();
+        add(channel, 0, &visible_to(0));
+        frames_during(channel, &rig.world, 1).await;
+    }
+    rig.world.0.lock().log_is_silent = true;
+    sleep(Duration::from_secs(30)).await;
+    for channel in &mut channels {
+        add(channel, 1, &visible_to(1));
+        assert!(frames(channel).await.iter().all(|it| it["type"] != "page"), "it waits");
+    }
+
+    rig.world.0.lock().log_is_silent = false;
+    rig.world.0.lock().begin_incarnation(Incarnation(1));
+    rig.world.commit([put(TASKS, 1, 1, 0)]);
+    for channel in &mut channels {
+        let all = frames_during(channel, &rig.world, 5).await;
+        let count = |kind: &str| all.iter().filter(|it| it["type"] == kind).count();
+        assert_eq!(["changes", "page", "ended", "closed"].map(count), [1, 1, 0, 0], "{all:?}");
+    }
+}

@@ -38,7 +38,8 @@ pub fn achieved(results: &Results, storms: &[StormReport]) -> Vec<Achieved> {
     let deliveries = results.timings.during(0..whole_seconds.into()).whole.count();
     let member_storms = storms.iter().filter(|storm| storm.kind == MEMBER);
     let moved = member_storms.map(|storm| storm.subscriptions).min().unwrap_or(0);
-    let storms_due = (0..whole_seconds).filter_map(|second| Storm::due(second, profile, &results.load.world));
+    let with_writes = (0..whole_seconds).filter(|second| profile.commits_in(*second) > 0);
+    let storms_due = with_writes.filter_map(|second| Storm::due(second, profile, &results.load.world));
     let rate = (0..whole_seconds).map(|second| f64::from(profile.commits_in(second))).sum::<f64>() / seconds;
     // Only in a surge do people keep pace with the commits.
     let pace = if profile.highest_pace() > 1 { rate / f64::from(profile.commits_per_second) } else { 1.0 };
