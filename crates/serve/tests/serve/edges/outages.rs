@@ -85,25 +85,20 @@ async fn a_restart_that_lost_nothing_closes_no_channel_and_renews_every_handle_b
 #[tokio::test(start_paused = true)]
 async fn nor_does_it_close_one_whose_new_query_has_waited_for_it() {
     let rig = Rig::new().await;
-    let mut channels = doors(&rig).map(|door| door.channels.open().unwrap());
-    for channel in &mut channels {
-        channel.to_node.unbounded_send(json!({ "type": "open" }).to_string()).unwrap();
-        add(channel, 0, &visible_to(0));
-        frames_during(channel, &rig.world, 1).await;
-    }
+    let screens = takeover::screens(&rig, 100).await;
     rig.world.0.lock().log_is_silent = true;
     sleep(Duration::from_secs(30)).await;
-    for channel in &mut channels {
-        add(channel, 1, &visible_to(1));
-        assert!(frames(channel).await.iter().all(|it| it["type"] != "page"), "it waits");
-    }
+    screens.iter().for_each(|it| it.frames.lock().clear());
+    screens.iter().for_each(|it| it.narrow(takeover::QUERIES));
+    sleep(Duration::from_secs(1)).await;
+    assert!(screens.iter().all(|it| it.count("page") == 0), "they wait");
 
     rig.world.0.lock().log_is_silent = false;
     rig.world.0.lock().begin_incarnation(Incarnation(1));
-    rig.world.commit([put(TASKS, 1, 1, 0)]);
-    for channel in &mut channels {
-        let all = frames_during(channel, &rig.world, 5).await;
-        let count = |kind: &str| all.iter().filter(|it| it["type"] == kind).count();
-        assert_eq!(["changes", "page", "ended", "closed"].map(count), [1, 1, 0, 0], "{all:?}");
+    rig.world.commit((0..100).map(|user| put(TASKS, user, 100 + user, 3)));
+    pass_time(&rig.world, 5).await;
+    for screen in &screens {
+        let counts = ["changes", "page", "ended", "closed"].map(|kind| screen.count(kind));
+        assert_eq!(counts, [1, 1, 0, 0], "{:?}", screen.frames.lock());
     }
 }

@@ -30,7 +30,7 @@ impl Screen {
         screen
     }
 
-    fn narrow(&self, id: u32) {
+    pub fn narrow(&self, id: u32) {
         let url = format!("/v1/shapes/mine?where=assignee%2B0={id}");
         self.send(json!({ "type": "add", "id": id, "url": url, "offset": "-1" }));
     }
