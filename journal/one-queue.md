@@ -65,7 +65,25 @@ A stopping node without edges closed all its connections as soon as the taker wa
 - **A restart that lost nothing closes no channel.** Each shape is admitted again, in its turn. The simulation found a fault in that, in 2 seeds of 60: after two restarts in a row a shape could be ahead of its channel, and a checkpoint then left the client with a handle that its position was not part of. A handle of a new incarnation is now announced at the very next checkpoint.
 - **`/v1/health?for=balancer` passes while no node of the role is healthy.** Changing the plain check would have silenced the alerts that rely on it. A parameter was chosen over a new path, because the last release ignores it. A node that is cut off from NATS cannot ask the others, and fails both.
 
-RIG
+## The cases, one by one
+
+These are single runs on the same busy machine, so their times are rough. Kestrel ran a twentieth of screens.
+
+| case | result |
+|---|---|
+| Kestrel's `surge`, on 3 cores | Passes. No second had fewer than 13,115 deliveries or 456 openings. |
+| `new-edge` | Passes. It took 92% of a fair share, and the slowest delivery took 150 ms. |
+| `slow-node` | Passes. |
+| `outage` | **Fails.** It is exact and closes no channel. But changes were up to 12 s late after the restart, and 113 clients were still behind after 14 s. One waking client refetched, for a reason that was not logged. The gate on load counts 16 storms of 18. |
+| `new-node`, `cores`, `commits` | Not run. |
+| [The audit's](overload-at-4bf6f264.md) too many screens | Passes: 145 screens a second open in time when 1,002 are offered, and 179 without overload. |
+| Its restarted node | Passes: the nodes end with 859 and 1,141 channels. |
+| Its outage of Postgres, and its storm of reconnections | Both pass. Everybody was current 14 s after the return, where it took 72 to 92 s. |
+| Its rolling restart | **Fails.** Changes are up to 6.8 s late, and 13% of people are over 2 s late at the worst. The audit saw 26 to 34 s. The survivor uses its whole quota of CPU. |
+
+**The first run of `outage` closed 3,239 channels of 7,500 at the restart.** A query that had waited was probably admitted in the new incarnation before its channel had judged the restart, so the channel seemed to be beyond what had survived. The channel now judges first, and the next run closed none. Only Kestrel guards this: the test in `edges/outages.rs` passes without the fix too.
+
+**Newest first could starve a resume,** whose client gets no changes meanwhile. Once one has waited a second, the oldest get half of the turns. That was the change between rolling restarts of 10.9 and 6.8 s, with some of other parts.
 
 ## What is left
 
