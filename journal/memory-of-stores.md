@@ -16,6 +16,8 @@ A store kept up to 1.5 GiB of [small groups in memory](store-rows-in-memory.md),
 
 Nothing moves until the cache has 128 MiB. The kernel keeps the file's pages while it has room, so the machine's memory is not freed so much as made available. The file can take half of `--held-bytes` more disk.
 
+With 1.5 million clients, six stores that held the same 12 GB of rows went from 16.3 GiB to 8.6, and their caches from 8.4 GB to 1.3. Those are the fleet's first two runs, and no other change to the stores lay between them. Its cost in CPU was not measured, since the first run was overloaded.
+
 ## Cached rows
 
 A group that had only one visit now leaves a cache of over 1 GiB after 90 s, and not after 5 minutes. By estimate, screens reads 10 MB a second of such groups, so that is 2 GB less once a run has lasted 5 minutes.

@@ -17,6 +17,8 @@ Rows have the same trouble in Kestrel's `screens`. Its users see 106 million row
 
 An edge needs no knowledge of the other zones for that. The node with the highest score outside its own zone is the first choice of whichever zone it is in. A far region would have been given standbys too, so an edge leaves out the zones whose stores are 15 ms further away than the nearest.
 
+The next runs had 3.5 to 4.0 copies. We take the excess over 3 to be subscriptions that linger after a move, and edges that weigh the nodes differently.
+
 The price is a second move. After a serve node is lost, its clients are served from another zone, and then come back to their own.
 
 ## Colleagues

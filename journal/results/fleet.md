@@ -1,5 +1,7 @@
 # The fleet: 1.5 million clients
 
+[The runs of the new path](../fleet-on-the-new-path.md) are later than all of these.
+
 This page has the results of [Kestrel](../../tools/benchmarks/kestrel/README.md), the project's load test, on many machines. Kestrel's `fleet` profile has 1.5 million clients, and judges a run by pass-or-fail limits, which we call [gates](../../tools/benchmarks/kestrel/README.md#gates). These runs had the first limits.
 
 **[The last release](#at-4bf6f264) missed 2 s at this size.** The rest of this page is about earlier builds.
