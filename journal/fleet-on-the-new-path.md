@@ -88,7 +88,7 @@ We would try these, in order: no move to a node until it has caught up and the s
 ## Screens
 
 - **The stores gave way first at a quarter.** A fifth of the reads of groups missed the row cache, and 4,100 a second were ordered reads, of which there had been none while the clients gathered. Searching the history for late readers took 39% of the stores.
-- **At an eighth the stores rose from 7.6 cores to 17.6 in 70 s,** with 13% more reads. We did not find out why. So that run would probably not have lasted.
+- **At an eighth the stores rose from 7.6 cores to 17.6 in 70 s,** with 13% more reads. So that run would probably not have lasted. We have only a guess at the cause, from the profile and the code. `OrderedRead::changes_between` brings a group's sorted run forward through the history on disk, even if the group's rows are in memory. A run that is seldom read gets older as the load goes on, so each read searches more segments.
 - The eighth took 47 cores at its best, where one machine's 21.5 for 150,000 clients would give 27. Nine nodes with 59 workers each followed the whole log, and kept the large teams' views.
 - The nine caches had 24.8 GB at a quarter, or 99 GB for the whole fleet. No run was made without [placement by team](placing-colleagues.md), so its gain is only modelled.
 
