@@ -23,6 +23,8 @@ Each run has 90 s of faults and 32 to 107 clients, over channels, event streams 
 - **Tight 7305** ended with writes still pending, after the checker had been starved for 106 s. Those went on changing the rows that three of Electric's clients were then compared with. It is void.
 - **Tight 7511** never recovered within a minute, in four runs. Two of them say that the node has no memory for another query, with `--memory 7MiB`. In the other two the checker was starved for over 70 s, and the cause is not established. The morning's build, run beside the last of them, also failed for lack of memory. So no tight run has passed since the morning, and none shows a regression.
 
+Three further runs at `7c23ec95` had 27 faults, of which many were restarts and promotions of Postgres, and 139,000 compared states. Their one flag was a right 409, for an offset from before a column's type changed.
+
 Of 163 older scripts that show a lost write, a wrong answer or a leak, 160 pass at `6df271de`. The same three fail as in the morning, for known issues.
 
 ## Aimed at the new code
