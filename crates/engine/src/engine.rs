@@ -162,6 +162,11 @@ impl Engine {
         Some(&self.shared().plans.find(self.worker.scheduler.next_plan()?)?.plan)
     }
 
+    /// The user whose first sync that work is for, or zero.
+    pub fn next_user(&self) -> u32 {
+        self.worker.scheduler.next_user().unwrap_or_default()
+    }
+
     /// The work of all its turns so far, in units of about a hash lookup.
     pub fn work_done(&self) -> u64 {
         self.worker.counters.work

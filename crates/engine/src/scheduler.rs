@@ -204,6 +204,12 @@ impl Scheduler {
         }
     }
 
+    /// Whose first sync the next turn is for, if it is for one.
+    pub fn next_user(&self) -> Option<u32> {
+        let Lane(Class::FirstSyncs, _) = self.lanes.due.first()?.1 else { return None };
+        Some(self.first_syncs.due.first()?.1.0)
+    }
+
     pub fn begin_turn(&mut self) -> Option<Lane> {
         let lane = self.lanes.begin_turn()?;
         self.payer = if lane.0 == Class::FirstSyncs { self.first_syncs.begin_turn() } else { None };

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use sv_serve::Refusal;
+use sv_serve::ledger::carried;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -15,7 +16,7 @@ pub enum Detached<T> {
 /// Does the work here until it first waits, and gives the rest to a task of its own.
 pub fn detach<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> Detached<T> {
     let mut work = Box::pin(work);
-    (&mut work).now_or_never().map_or_else(|| Detached::Running(tokio::spawn(work)), Detached::Done)
+    (&mut work).now_or_never().map_or_else(|| Detached::Running(tokio::spawn(carried(work))), Detached::Done)
 }
 
 impl<T> Detached<T> {

@@ -13,6 +13,7 @@
 //! | `link` | Carries authorised requests to the `workers`, here or on an edge's serve nodes, and finished bytes back. |
 //! | `electric` | Electric's protocol, which `docs/protocol.md` describes from outside. |
 //! | `channel` | Many shapes on one connection, at one position: `docs/protocol.md`. |
+//! | `top` | What `sharedview top` asks of a node. |
 //! | `server` | The listener, HTTP/1 and HTTP/2, and the routing of requests. |
 //!
 //! A node keeps no session for a client between requests. A handle and an offset tell any node where to go on.
@@ -28,6 +29,7 @@ mod pages;
 mod server;
 mod shared_rows;
 mod stream;
+mod top;
 mod transport;
 mod upstream;
 mod workers;
@@ -40,6 +42,7 @@ pub use access::quota::parse_duration;
 pub use access::rules::Access;
 pub use access::shapes_file::ShapesFile;
 pub use access::tokens::{Keys, Tokens};
+pub use access::users::Users;
 pub use channel::local::{LocalChannel, LocalChannels};
 pub use config::Config;
 pub use link::edge::Edge;
@@ -48,8 +51,9 @@ pub use link::relay::Relay;
 pub use server::api::{Health, Node};
 pub use server::listener::Server;
 pub use server::local::LocalServer;
-pub use server::status::{StatusError, fetch_status};
+pub use server::status::{StatusError, fetch_insight, fetch_status};
 pub use stream::handle::{parse as parse_handle, text as handle_text};
+pub use top::{Inquiry, Insight, Wait};
 pub use transport::socket::{Tls, TlsError, listen};
 pub use upstream::Upstream;
 pub use workers::Workers;

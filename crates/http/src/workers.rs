@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream;
+use parking_lot::Mutex;
 use sv_model::Position;
 use sv_ports::NodeId;
 use sv_serve::{Refusal, Serve};
@@ -23,7 +24,7 @@ use crate::link::delivery::deliver;
 use crate::link::line::Line;
 use crate::link::messages::{Edition, Signal};
 use crate::link::orders::Order;
-use crate::link::peer::{Orders, Peer};
+use crate::link::peer::{Lines, Orders, Peer};
 use crate::link::standby::Standby;
 
 pub struct Workers {
@@ -39,13 +40,15 @@ struct Shared {
     node: Arc<NodeMemory>,
     shapes: Arc<ShapesMemory>,
     primary_confirmed: Arc<PrimaryConfirmed>,
+    /// Those of each link.
+    lines: Mutex<Vec<Lines>>,
 }
 
 impl Workers {
     /// Call it on the runtime that has the sockets.
     pub fn start(serve: Serve, config: &Config) -> Arc<Workers> {
         let (node, (shapes, primary_confirmed)) = (NodeMemory::new(config), Default::default());
-        let shared = Arc::new(Shared { serve, node, shapes, primary_confirmed });
+        let shared = Arc::new(Shared { serve, node, shapes, primary_confirmed, lines: Mutex::default() });
         let (link, _delivery) = local_link(peer(shared.clone()));
         Arc::new(Workers { shared, link, _delivery, is_failing: false.into() })
     }
@@ -77,6 +80,12 @@ impl Workers {
         peer(self.shared.clone())
     }
 
+    /// The conversations of all links that pass the test.
+    pub(crate) fn lines(&self, test: impl Fn(&Line) -> bool) -> Vec<Line> {
+        let links = self.shared.lines.lock().clone();
+        links.iter().flat_map(|lines| lines.find(&test)).collect()
+    }
+
     pub(crate) fn health(&self) -> Result<(), Refusal> {
         self.serve().health_of_node()
     }
@@ -100,13 +109,19 @@ impl Workers {
 }
 
 fn peer(shared: Arc<Shared>) -> Peer {
-    Peer::new(
-        &shared.serve.account().clone(),
+    let node = shared.clone();
+    let peer = Peer::new(
+        node.serve.account(),
         Box::new(move |hash, line, orders| {
             let worker = shared.serve.place(hash);
+            line.probe().note_worker(worker.worker());
             AbortOnDropHandle::new(worker.spawn(attend(shared.clone(), worker.clone(), line, orders)))
         }),
-    )
+    );
+    let mut lines = node.lines.lock();
+    lines.retain(|it| !it.are_gone());
+    lines.push(peer.lines());
+    peer
 }
 
 fn local_link(peer: Peer) -> (Arc<Link>, AbortOnDropHandle<()>) {
@@ -125,7 +140,9 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
     let mut standby = Standby::default();
     let mut first = Box::pin(standby.run(&serve, &line, &mut orders)).await;
     let ticket = match (&mut first, standby.take_ticket()) {
-        (Some(Order::Open(start)), ticket) => Box::pin(take_turn(&serve, (start, ticket), &line)).await,
+        (Some(Order::Open(start)), ticket) => {
+            line.probe().watch(Box::pin(take_turn(&serve, (start, ticket), &line))).await
+        }
         _ => None,
     };
     drop(standby);
@@ -136,10 +153,11 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
     let last = match first {
         Some(Order::Answer(question)) => {
             let memory = (admission(serve, question.settings.consent), shared.shapes.clone());
-            Box::pin(answer(memory, question, &line, orders)).await
+            line.probe().watch(Box::pin(answer(memory, question, &line, orders))).await
         }
         Some(Order::Open(start)) => {
-            Session::run(admission(serve.for_channel(), start.consent), (start, ticket), &line, orders).await
+            let admission = admission(serve.for_channel(), start.consent);
+            line.probe().watch(Session::run(admission, (start, ticket), &line, orders)).await
         }
         Some(Order::Locate(user, shape, nodes)) => {
             Box::pin(serve.home_of(user, &shape, nodes)).await.map_or(Signal::End, Signal::Home)

@@ -24,6 +24,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
 use crate::lag::PROMISED_DELAY;
+use crate::ledger::{self, Note};
 
 /// Arrivals get this much of each thread's round, or one part in this many of a longer one.
 const SLICE: Duration = Duration::from_millis(1);
@@ -260,6 +261,7 @@ impl Ticket {
         if let Some((index, number)) = self.waiting {
             if let Some(waiter) = state.queues[index].line(has_begun).get_mut(&number) {
                 waiter.waker.clone_from(context.waker());
+                ledger::note(|notes| notes.push(Note::Queued));
                 return Poll::Pending;
             }
         } else {

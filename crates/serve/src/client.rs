@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::scope_reader::ScopeReader;
 use crate::front::Front;
+use crate::ledger::{Subject, charged};
 use crate::narrowed::{Left, Narrowed, Stop};
 use crate::refusal::Refusal;
 use crate::requests::{Answer, PageWanted, Reply, Request, SyncPage};
@@ -141,7 +142,8 @@ impl Client {
 
     pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
         let Some(narrowed) = &self.narrowed else { return self.first_sync_of_shared(at, after).await };
-        let reason = match Box::pin(self.open_lens(narrowed, at, after.clone())).await {
+        let subject = || Some(Subject::query(self.user, &narrowed.shape));
+        let reason = match charged(subject, Box::pin(self.open_lens(narrowed, at, after.clone()))).await {
             Ok(page) => return self.is_open().map(|()| page),
             Err(Stop::Refused(refusal)) => return self.is_open().and(Err(refusal)),
             Err(Stop::GivesUp(reason)) => reason,
@@ -187,6 +189,7 @@ impl Client {
 
     async fn first_sync_of_shared(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
         Box::pin(self.reach(if at == LATEST { self.head() } else { at })).await?;
+        self.shared.tag.note_user(self.user);
         let wanted = Box::new(PageWanted { tab: self.tab.clone(), user: self.user, at, after });
         self.answer(&mut self.ask(|reply| Request::FirstSync(wanted, reply))).await
     }

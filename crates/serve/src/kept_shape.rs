@@ -10,6 +10,8 @@ use smallvec::SmallVec;
 use sv_engine::Map;
 use sv_query::{Digest, Shape, Values};
 
+use crate::label::label;
+
 #[derive(Clone)]
 pub struct KeptShape(Arc<Kept>);
 
@@ -24,6 +26,16 @@ struct Text {
     /// That of `encoded`.
     digest: Digest,
     scope: OnceLock<Option<Arc<Text>>>,
+    label: OnceLock<Arc<str>>,
+}
+
+/// A shape's text, without its values.
+pub(crate) struct SharedText(Arc<Text>);
+
+impl SharedText {
+    pub fn label(&self) -> Arc<str> {
+        self.0.label()
+    }
 }
 
 #[derive(Default)]
@@ -43,8 +55,18 @@ impl Text {
     fn of(shape: Shape) -> Arc<Text> {
         let encoded = postcard::to_extend(&shape, Vec::with_capacity(1024)).expect("plain data encodes");
         let digest = digest(&encoded);
-        let new = || Text { shape, encoded: encoded.as_slice().into(), digest, scope: OnceLock::new() };
+        let new = || Text {
+            shape,
+            encoded: encoded.as_slice().into(),
+            digest,
+            scope: OnceLock::new(),
+            label: OnceLock::new(),
+        };
         Text::find(&digest).unwrap_or_else(|| Arc::new(new()).listed_under(digest))
+    }
+
+    fn label(&self) -> Arc<str> {
+        self.label.get_or_init(|| label(&self.shape).into()).clone()
     }
 
     fn find(key: &Digest) -> Option<Arc<Text>> {
@@ -76,6 +98,15 @@ impl KeptShape {
     /// The shape without its values.
     pub fn text(&self) -> &Shape {
         &self.0.text.shape
+    }
+
+    pub(crate) fn shared_text(&self) -> SharedText {
+        SharedText(self.0.text.clone())
+    }
+
+    /// How an operator is shown it. Not even a constant that is written in its filter shows.
+    pub fn label(&self) -> Arc<str> {
+        self.0.text.label()
     }
 
     pub(crate) fn text_digest(&self) -> Digest {

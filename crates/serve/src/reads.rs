@@ -1,5 +1,6 @@
 //! Runs the engine's reads of the store. The engine decides whether and when a failed read is tried again.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -14,7 +15,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::ledger::charged;
 use crate::shared::Shared;
+use crate::tag::{StoreRead, Tag};
 
 /// How long a first sync's read waits for its turn before the client is told to try again.
 const QUEUE_TIME: Duration = Duration::from_secs(10);
@@ -113,7 +116,12 @@ impl Reads {
                     payer.source_bytes.fetch_add(dropped.filled_bytes, Relaxed);
                 }
             };
-            let (outcome, room) = match gateway.read_within_room(&gateway.rows, (read, user), charge).await {
+            let shared = payer.upgrade();
+            let (rows, tag) = (&gateway.rows, shared.as_ref().map(|it| &it.tag));
+            let subject = || tag.map(Tag::subject);
+            let page =
+                charged(subject, pin!(gateway.read_within_room(rows, (read, user, tag), charge))).await;
+            let (outcome, room) = match page {
                 Ok((page, Some(room))) if is_filtered_later => {
                     (Ok(carrying(page, limit_bytes, Some(room))), None)
                 }
@@ -187,7 +195,7 @@ impl Gateway {
         let charge =
             |dropped: Page| _ = payer.map(|it| it.source_bytes.fetch_add(dropped.filled_bytes, Relaxed));
         let (rows, limit_bytes) = (self.rows.for_narrowed_queries(fuel.clone()), read.limit_bytes);
-        Ok(match self.read_within_room(&rows, (read, fuel.user()), charge).await? {
+        Ok(match self.read_within_room(&rows, (read, fuel.user(), payer.map(|it| &it.tag)), charge).await? {
             (page, None) => page,
             (page, room) => carrying(page, limit_bytes, room),
         })
@@ -198,24 +206,36 @@ impl Gateway {
     async fn read_within_room(
         &self,
         rows: &RowCache,
-        (read, user): (Read, u32),
+        (read, user, tag): (Read, u32, Option<&Tag>),
         discard: impl Fn(Page),
     ) -> Result<(Page, Reserved), StoreError> {
         if read.priority != Priority::FirstSync {
-            return Ok((self.read(rows, &read, user).await?, None));
+            return Ok((self.read(rows, &read, (user, tag)).await?, None));
         }
         let large_bytes = |page: &Page| page.bytes_of_rows_over(LARGE_ROW_BYTES.max(read.limit_bytes));
         let wait =
             |reserving| async { timeout(QUEUE_TIME, reserving).await.map_err(|_| Outage::Overloaded.into()) };
-        self.large_rows.fit(|| self.read(rows, &read, user), large_bytes, discard, wait).await
+        self.large_rows.fit(|| self.read(rows, &read, (user, tag)), large_bytes, discard, wait).await
     }
 
-    async fn read(&self, rows: &RowCache, read: &Read, user: u32) -> Result<Page, StoreError> {
+    async fn read(
+        &self,
+        rows: &RowCache,
+        read: &Read,
+        (user, tag): (u32, Option<&Tag>),
+    ) -> Result<Page, StoreError> {
         // A hit does not wait behind the store's slow reads, and holds no turn while it waits for fuel.
         if let Some(page) = rows.hit(read).await {
             return Ok(page);
         }
+        let at_store = StoreRead::begin(tag);
         let _turns = (self.turn_of_user(read, user).await, self.turn(read).await?);
+        let (sent, outcome) = (Instant::now(), self.ask_store(rows, read).await);
+        at_store.end(sent, &outcome);
+        outcome
+    }
+
+    async fn ask_store(&self, rows: &RowCache, read: &Read) -> Result<Page, StoreError> {
         if read.priority != Priority::Move {
             return rows.read(read.clone()).await;
         }
@@ -315,8 +335,9 @@ mod tests {
             columns: None,
         };
         let users = [1; 16].into_iter().chain([2]);
-        let reads =
-            users.map(async |user| gateway.read(&gateway.rows, &read, user).await.map(|_| began.elapsed()));
+        let reads = users.map(async |user| {
+            gateway.read(&gateway.rows, &read, (user, None)).await.map(|_| began.elapsed())
+        });
         let times = futures::future::try_join_all(reads).await.unwrap();
         assert_eq!([times[15], times[16]].map(|it| it.as_secs()), [8, 1]);
     }
@@ -339,7 +360,7 @@ mod tests {
                 filter: None,
                 columns: None,
             };
-            gateway.read_within_room(&gateway.rows, (read, 0), |dropped| {
+            gateway.read_within_room(&gateway.rows, (read, 0, None), |dropped| {
                 charged.set(charged.get() + dropped.filled_bytes)
             })
         };

@@ -54,7 +54,9 @@ impl Front {
 
     /// Call it before a client is given the subscription. The name is set before the catalog is read, so a catalog that
     /// withdraws the shape is either seen here, or sends the client away when it is published.
-    pub(crate) fn note_name(&self, shared: &Shared, shape: &Shape) -> Result<(), Refusal> {
+    pub(crate) fn note_name(&self, shared: &Shared, shape: &KeptShape) -> Result<(), Refusal> {
+        shared.tag.note_shape(shape);
+        let shape = shape.text();
         if let Some(name) = &shape.name {
             shared.named.get_or_init(|| self.named_shapes.add(name, &shared.plan));
         }
@@ -112,7 +114,7 @@ impl Serve {
     }
 
     /// Those of all the node's workers.
-    fn nodes(&self) -> impl Iterator<Item = &Node> {
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.workers.iter().map(|worker| &*worker.host.node)
     }
 
@@ -447,7 +449,7 @@ impl Serve {
             None => Box::pin(self.front.hearing.unless_let_go(self.make(shape, paths))).await?,
             known => known,
         };
-        shared.iter().try_for_each(|shared| self.front.note_name(shared, shape.text()))?;
+        shared.iter().try_for_each(|shared| self.front.note_name(shared, shape))?;
         Ok(shared.map(|shared| Subscription::new(Client::new(self.front.clone(), shared))))
     }
 

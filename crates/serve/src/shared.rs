@@ -15,6 +15,7 @@ use crate::listeners::{Listeners, Wakeup};
 use crate::named_shapes::Named;
 use crate::refusal::Refusal;
 use crate::requests::{Inbox, Request};
+use crate::tag::Tag;
 use crate::tail::Tail;
 
 pub(crate) type Requests = Inbox<(Arc<Shared>, Request)>;
@@ -64,6 +65,7 @@ pub(crate) struct Shared {
     pub shape: OnceLock<KeptShape>,
     /// It is set by the first client of a named shape.
     pub named: OnceLock<Arc<Named>>,
+    pub tag: Tag,
 }
 
 /// What has been counted of a query, to see whether a resume is worth while.
@@ -126,6 +128,7 @@ impl Shared {
             weights,
             shape: OnceLock::new(),
             named: OnceLock::new(),
+            tag: Tag::default(),
         }
     }
 

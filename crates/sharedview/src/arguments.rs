@@ -15,6 +15,7 @@ use crate::cluster::{ClusterArguments, NatsArguments};
 use crate::shapes::arguments::{ExplainArguments, ShapesCommand, WhyArguments};
 use crate::shapes::types::TypesArguments;
 use crate::status::StatusArguments;
+use crate::top::TopArguments;
 
 /// Keeps the results of Postgres queries up to date in browsers and apps.
 #[derive(Parser)]
@@ -32,6 +33,8 @@ pub enum Command {
     Dev(Box<ServeArguments>),
     /// Show the roles, position, lag and load of one process, or with --nats of each node of a cluster.
     Status(StatusArguments),
+    /// List the costliest queries and users of one process or of a cluster, or say what one user is waiting for.
+    Top(TopArguments),
     /// Check a database, and with --nats the saved log, and print the SQL that fixes it.
     Doctor(DoctorArguments),
     /// Show how the engine finds a query's rows, and which indexes Postgres lacks for it.

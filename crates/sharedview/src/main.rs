@@ -18,6 +18,7 @@ mod shapes;
 mod standby;
 mod status;
 mod telemetry;
+mod top;
 
 use std::process::ExitCode;
 
@@ -50,6 +51,7 @@ fn run() -> anyhow::Result<()> {
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Dev(arguments) => dev::run(*arguments),
         Command::Status(arguments) => status::print(&arguments),
+        Command::Top(arguments) => top::print(&arguments),
         Command::Doctor(arguments) => database::doctor(&arguments),
         Command::Explain(arguments) => shapes::explain(&arguments),
         Command::Why(arguments) => shapes::why::why(&arguments),

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
-use sv_http::{Access, Health, Keys, Server, Tls, Tokens, Upstream};
+use sv_http::{Access, Health, Keys, Server, Tls, Tokens, Upstream, Users};
 use sv_ports::Ingest;
 
 use crate::arguments::{ServeArguments, check_secret_length};
@@ -66,7 +66,8 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     let metrics = telemetry::start_metrics()?;
 
     let before_start = Mutex::new(Health::Waiting("starting".into()));
-    let node = Arc::new(Node { running: OnceLock::new(), before_start, metrics, shapes });
+    let node =
+        Arc::new(Node { running: OnceLock::new(), before_start, metrics, shapes, users: access.users() });
     tokio::spawn(saturation::report(node.clone()));
     if node.shapes.is_none() && !arguments.is_dev {
         instructions::ignore_hangups()?;
@@ -170,6 +171,7 @@ struct Node {
     before_start: Mutex<Health>,
     metrics: PrometheusHandle,
     shapes: Option<Arc<Keeper>>,
+    users: Users,
 }
 
 impl Node {
@@ -181,9 +183,9 @@ impl Node {
                 serve_config(arguments)?;
                 standby::wait_for_directory(lock, &arguments.source.config()?, &self.before_start).await?;
                 self.shapes.iter().for_each(|shapes| shapes.take_over());
-                standby::inherit(async || Running::start(arguments).await).await?
+                standby::inherit(async || Running::start(arguments, &self.users).await).await?
             }
-            None => Running::start(arguments).await?,
+            None => Running::start(arguments, &self.users).await?,
         };
         if let (Some(shapes), Some(upstream)) = (&self.shapes, running.roles.upstream()) {
             shapes.in_force.follow(upstream);
@@ -245,12 +247,12 @@ struct Running {
 }
 
 impl Running {
-    async fn start(arguments: &ServeArguments) -> Result<Running> {
+    async fn start(arguments: &ServeArguments, users: &Users) -> Result<Running> {
         if arguments.is_single_process() {
             let (roles, health) = Roles::start(arguments).await?;
             return Ok(Running { roles, health, membership: None });
         }
-        let (roles, health, membership) = cluster::start(arguments).await?;
+        let (roles, health, membership) = cluster::start(arguments, users.clone()).await?;
         Ok(Running { roles, health, membership: Some(membership) })
     }
 

@@ -27,20 +27,42 @@ const QUIET: Duration = Duration::from_millis(600);
 /// The state of a node that is in the list of nodes, and does not answer.
 const MISSING: &str = "missing";
 
+// The process or the cluster that a command asks.
 #[derive(Args)]
-pub struct StatusArguments {
+pub struct Target {
     /// Without --nats, the process to ask: its --listen, or a URL if it has TLS.
     #[arg(long, env = "SHAREDVIEW_LISTEN", value_name = "HOST:PORT", default_value = "127.0.0.1:3000")]
     #[arg(visible_alias = "url")]
-    listen: String,
+    pub listen: String,
     /// That process's --secret.
     #[arg(long, env = "SHAREDVIEW_SECRET", hide_env_values = true)]
-    secret: Option<String>,
+    pub secret: Option<String>,
     #[command(flatten)]
-    nats: NatsArguments,
+    pub nats: NatsArguments,
     /// The --name that the cluster runs under.
     #[arg(long, env = "SHAREDVIEW_NAME", default_value = "sharedview")]
-    name: String,
+    pub name: String,
+}
+
+impl Target {
+    fn scheme_and_address(&self) -> (&str, &str) {
+        self.listen.trim_end_matches('/').split_once("://").unwrap_or(("http", &self.listen))
+    }
+
+    pub fn address(&self) -> &str {
+        self.scheme_and_address().1
+    }
+
+    pub fn url(&self) -> String {
+        let (scheme, address) = self.scheme_and_address();
+        format!("{scheme}://{address}")
+    }
+}
+
+#[derive(Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    target: Target,
     /// Print JSON instead of a table.
     #[arg(long)]
     json: bool,
@@ -159,7 +181,7 @@ fn processor_time() -> f64 {
 
 #[tokio::main(flavor = "current_thread")]
 async fn ask_cluster(
-    StatusArguments { nats, name, forget_missing, .. }: &StatusArguments,
+    StatusArguments { target: Target { nats, name, .. }, forget_missing, .. }: &StatusArguments,
 ) -> Result<(Vec<NodeStatus>, Findings)> {
     let nats = nats.connect(name, false).await?;
     let (client, list) = (nats.client(), nats.node_list());
@@ -191,18 +213,17 @@ async fn ask_cluster(
     Ok((nodes, findings))
 }
 
-fn ask_process(StatusArguments { listen, secret, .. }: &StatusArguments) -> Result<NodeStatus> {
-    let (scheme, address) = listen.trim_end_matches('/').split_once("://").unwrap_or(("http", listen));
-    let report = sv_http::fetch_status(&format!("{scheme}://{address}"), secret.as_deref());
+fn ask_process(target @ Target { listen, secret, .. }: &Target) -> Result<NodeStatus> {
+    let report = sv_http::fetch_status(&target.url(), secret.as_deref());
     let report = report.with_context(|| format!("cannot get the status of {listen}"))?;
-    Ok(NodeStatus { address: address.into(), ..serde_json::from_str(&report)? })
+    Ok(NodeStatus { address: target.address().into(), ..serde_json::from_str(&report)? })
 }
 
 pub fn print(arguments: &StatusArguments) -> Result<()> {
-    let (mut nodes, Findings { problems, risks }) = match arguments.nats.nats {
+    let (mut nodes, Findings { problems, risks }) = match arguments.target.nats.nats {
         Some(_) => ask_cluster(arguments)?,
         None => {
-            let nodes = vec![ask_process(arguments)?];
+            let nodes = vec![ask_process(&arguments.target)?];
             let findings = Findings::of_nodes(&nodes);
             (nodes, findings)
         }
@@ -260,8 +281,13 @@ fn table(nodes: &[NodeStatus]) -> String {
         cells.map(|cell| cell.unwrap_or("-".into())).to_vec()
     };
     let header = "ADDRESS ROLES ZONE POSITION LAG SUBSCRIPTIONS SHARDS STORED MEMORY CORES VERSION STATE";
+    columns(header, nodes.iter().map(row))
+}
+
+/// The header has a word for each column.
+pub fn columns(header: &str, rows: impl Iterator<Item = Vec<String>>) -> String {
     let rows: Vec<Vec<String>> =
-        [header.split(' ').map(Into::into).collect()].into_iter().chain(nodes.iter().map(row)).collect();
+        [header.split(' ').map(Into::into).collect()].into_iter().chain(rows).collect();
     let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
     let widths: Vec<_> = (0..rows[0].len()).map(width).collect();
     let line = |row: &Vec<String>| {

@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 pub use dialer::Dialer;
 pub use handshake::{Credentials, PeerTls};
 pub use listener::listen;
-pub use nats::{AnnouncementChannel, reachable, survey};
+pub use nats::{AnnouncementChannel, inquire, reachable, survey};
 pub use offers::NatsOffers;
 
 use crate::wire::Frames;

@@ -16,7 +16,7 @@ use futures::{Stream, StreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::Credentials;
 use crate::wire::{Announcement, Secret, WireError};
@@ -90,11 +90,20 @@ impl AnnouncementChannel {
 
     /// Answers each [`survey`].
     pub async fn report<F: Future<Output: Serialize>>(self, status: impl Fn() -> F) {
+        self.reply_on("status", |_| status()).await;
+    }
+
+    /// Answers each call of [`inquire`].
+    pub async fn answer<F: Future<Output: Serialize>>(self, reply: impl Fn(Bytes) -> F) {
+        self.reply_on("top", reply).await;
+    }
+
+    async fn reply_on<F: Future<Output: Serialize>>(&self, subject: &str, reply: impl Fn(Bytes) -> F) {
         let answer = async |request: async_nats::Message| {
-            let status = serde_json::to_vec(&status().await).ok()?;
-            self.client.publish(request.reply?, status.into()).await.ok()
+            let reply = serde_json::to_vec(&reply(request.payload).await).ok()?;
+            self.client.publish(request.reply?, reply.into()).await.ok()
         };
-        let requests = self.subscribe("status").await;
+        let requests = self.subscribe(subject).await;
         requests.map(answer).buffer_unordered(CONCURRENT_REPORTS).count().await;
     }
 }
@@ -105,11 +114,31 @@ pub async fn survey<T: DeserializeOwned>(
     prefix: &str,
     quiet: Duration,
 ) -> Result<Vec<T>, async_nats::Error> {
+    ask_all(client, format!("{prefix}.status"), Bytes::new(), [Duration::ZERO, quiet]).await
+}
+
+/// Puts a question of `sharedview top` to every node. The first of the times is how long a node may work on it, and the second
+/// is as in a [`survey`].
+pub async fn inquire<T: DeserializeOwned>(
+    client: &Client,
+    prefix: &str,
+    question: Vec<u8>,
+    times: [Duration; 2],
+) -> Result<Vec<T>, async_nats::Error> {
+    ask_all(client, format!("{prefix}.top"), question.into(), times).await
+}
+
+async fn ask_all<T: DeserializeOwned>(
+    client: &Client,
+    subject: String,
+    question: Bytes,
+    [work, quiet]: [Duration; 2],
+) -> Result<Vec<T>, async_nats::Error> {
     let inbox = client.new_inbox();
     let mut replies = client.subscribe(inbox.clone()).await?;
-    client.publish_with_reply(format!("{prefix}.status"), inbox, Bytes::new()).await?;
-    let mut nodes = Vec::new();
-    while let Ok(Some(reply)) = timeout(quiet, replies.next()).await {
+    client.publish_with_reply(subject, inbox, question).await?;
+    let (mut nodes, due) = (Vec::new(), Instant::now() + work);
+    while let Ok(Some(reply)) = timeout_at(due.max(Instant::now()) + quiet, replies.next()).await {
         nodes.extend(serde_json::from_slice(&reply.payload));
     }
     Ok(nodes)

@@ -61,6 +61,11 @@ impl Holder {
         self.user
     }
 
+    /// The user's [number](super::quota::User::number), or zero if nobody is named.
+    pub fn number(&self) -> u32 {
+        (self.user >> 32) as u32
+    }
+
     pub fn shape(&self) -> u64 {
         self.shape
     }

@@ -25,4 +25,5 @@ mod tables;
 pub mod term;
 mod tickets;
 pub mod tokens;
+pub mod users;
 pub mod warrant;

@@ -1,6 +1,6 @@
 //! Limits what one user, as named by a token's `sub`, may use on one node.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -22,6 +22,7 @@ use crate::transport::problem::Problem;
 const WINDOW: Duration = Duration::from_secs(60);
 /// The most users that are tracked at once. At the bound, new ones are told to try again.
 const MAX_USERS: usize = 1 << 20;
+const NAME_BYTES: usize = 128;
 /// A user may have this many more connections than requests, for those that are idle or closing.
 const SPARE_CONNECTIONS: usize = 100;
 /// The default of `requests_per_user`. It is enough for a dozen tabs with 80 queries each.
@@ -217,6 +218,12 @@ impl Quotas {
         Ok(user.clone())
     }
 
+    pub fn names_of(&self, numbers: &BTreeSet<u32>) -> Vec<(u32, String)> {
+        let users = self.users.lock();
+        let found = users.by_name.iter().filter(|(name, _)| numbers.contains(&((**name >> 32) as u32)));
+        found.filter_map(|(_, user)| Some((user.number, user.name.get()?.to_string()))).collect()
+    }
+
     /// A worker's accounts of a user. Two edges may have different limits, and neither may make the other's begin again.
     pub fn user_with(&self, name: u64, budgets: Budgets) -> Result<Arc<User>, Problem> {
         let limits = Limits {
@@ -239,6 +246,8 @@ pub struct ShapeId(pub(super) u64);
 pub struct User {
     /// A hash of the name, by which the engine shares out its time.
     pub number: u32,
+    /// The start of the name, for `sharedview top`. Only the side with the sockets knows it.
+    name: OnceLock<Box<str>>,
     pub connections: Arc<Semaphore>,
     pub page_reads: Arc<Semaphore>,
     /// Held while waiting for first-sync memory, so that each user has one request in that queue and users take
@@ -291,9 +300,14 @@ impl Drop for FilterHold {
 }
 
 impl User {
+    pub fn note_name(&self, name: &str) {
+        self.name.get_or_init(|| name[..name.floor_char_boundary(NAME_BYTES)].into());
+    }
+
     fn new(number: u32, limits: Limits, now: Instant) -> User {
         User {
             number,
+            name: OnceLock::new(),
             connections: Arc::new(Semaphore::new(limits.connections())),
             page_reads: Arc::new(Semaphore::new(PAGE_READS)),
             page_queue: Default::default(),

@@ -25,6 +25,7 @@ use super::tables::AllowedTables;
 use super::term::Term;
 use super::tickets::Ticket;
 use super::tokens::{Token, Tokens};
+use super::users::Users;
 use super::warrant::{Bearer, Warrant};
 use crate::access::cipher::Cipher;
 use crate::transport::problem::Problem;
@@ -36,7 +37,7 @@ pub struct Access {
     pub(crate) has_open_metrics: bool,
     tables: Option<AllowedTables>,
     named: Option<Named>,
-    quotas: Quotas,
+    quotas: Arc<Quotas>,
 }
 
 struct Named {
@@ -64,7 +65,7 @@ impl Access {
     /// If there is no secret, anyone may sync anything.
     pub fn new(secret: Option<&str>) -> Access {
         let cipher = Cipher::new(secret.unwrap_or_default().trim_end_matches(LINE_ENDS));
-        let quotas = Quotas::new();
+        let quotas = Arc::new(Quotas::new());
         Access {
             secret: HttpSecret::new(secret),
             cipher,
@@ -87,6 +88,10 @@ impl Access {
     /// Opens named shapes to the holders of tokens.
     pub fn with_named_shapes(self, shapes: Arc<ShapesInForce>, tokens: Tokens) -> Access {
         Access { named: Some(Named { tokens, shapes }), ..self }
+    }
+
+    pub fn users(&self) -> Users {
+        Users { cipher: self.cipher.clone(), quotas: self.quotas.clone() }
     }
 
     fn limits(&self) -> Limits {
@@ -137,6 +142,7 @@ impl Access {
         let holder = holder.issued(super::newcomers::issued_at(&token.claims));
         let mut opened = self.open(holder, shape, token.expiry).await?;
         let Opened { warrant: Warrant { shape, bearer, .. }, permit, user } = &mut opened;
+        user.note_name(&token.user);
         if bearer.is_some_and(|it| it.is_metered) || shape.narrowing.is_some() || !shape.relations.is_empty()
         {
             permit.filter = Some(user.hold_filter(ShapeId(holder.shape()), || shape.footprint())?);
@@ -165,7 +171,7 @@ impl Access {
         let shape = self.shape_of_proxy(&mut Parameters::parse(&ticket.query)?)?;
         let term = Term::of_ticket(ticket.expiry, lifetime);
         let holder = Holder::behind_proxy(&self.cipher, &shape, Some(&ticket.user)).during(Some(term));
-        self.open(holder, shape, expiry).await
+        self.open(holder, shape, expiry).await.inspect(|opened| opened.user.note_name(&ticket.user))
     }
 
     async fn open(&self, holder: Holder, shape: Shape, expiry: Instant) -> Result<Opened, Problem> {

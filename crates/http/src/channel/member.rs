@@ -101,6 +101,10 @@ impl Member {
 impl ChannelShape for Member {
     type Error = Problem;
 
+    fn subject(&self) -> Option<(u32, &KeptShape)> {
+        Some((self.holder.as_ref().map_or(0, Holder::number), &self.shape))
+    }
+
     fn note_end(&self, problem: &Problem) {
         request_log::refused(request_log::Subject::Shape(&self.shape.shape()), problem);
     }

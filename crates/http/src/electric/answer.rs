@@ -9,10 +9,12 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper::StatusCode;
 use hyper::header::{HeaderValue, RETRY_AFTER};
-use sv_serve::{Need, Serve, Ticket};
+use sv_query::Shape;
+use sv_serve::ledger::{self, Note, Phase, Subject, charged};
+use sv_serve::{KeptShape, Need, Serve, Ticket};
 use tokio::time::{Instant, timeout};
 
-use super::request::Mode;
+use super::request::{Continuation, Mode};
 use super::shapes::{Shapes, ShapesMemory};
 use crate::access::warrant::Grant;
 use crate::admission::Admission;
@@ -25,7 +27,7 @@ use crate::stream::offset::Offset;
 use crate::transport::body::Body;
 use crate::transport::drain::Drain;
 use crate::transport::problem::Problem;
-use crate::transport::request_log::{self, Subject};
+use crate::transport::request_log;
 use crate::transport::response::Response;
 
 /// A longer body or piece is written in parts, so that the side with the socket never holds much of it.
@@ -72,15 +74,20 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
         warrant.holder.map(|holder| shapes.admission.recalling(holder, continuation.handle));
     let (shape, continuation) = (&warrant.shape, &*continuation);
     let answer = || shapes.answer(shape, continuation, grant.as_ref());
-    let answered = match take_turn(&shapes.serve, &continuation.offset).await {
-        Ok(Some(mut ticket)) => ticket.run(pin!(shapes.serve.replanning(answer))).await,
-        Ok(None) => shapes.serve.replanning(answer).await,
-        Err(problem) => Err(problem),
-    };
+    let answered = charged(
+        || Some(subject(shape, continuation)),
+        pin!(async {
+            match take_turn(&shapes.serve, &continuation.offset).await? {
+                Some(mut ticket) => ticket.run(pin!(shapes.serve.replanning(answer))).await,
+                None => shapes.serve.replanning(answer).await,
+            }
+        }),
+    )
+    .await;
     let mut response = match answered {
         Ok(reply) => reply.into_response(shape, continuation, preferences, settings.cache_max_age),
         Err(problem) => {
-            request_log::refused(Subject::Shape(shape), &problem);
+            request_log::refused(request_log::Subject::Shape(shape), &problem);
             problem.into_response()
         }
     };
@@ -95,6 +102,18 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
         request_log::answered(shape, began.elapsed());
     }
     (response, grant)
+}
+
+/// Tells `sharedview top` which query the request is for.
+fn subject(shape: &Shape, Continuation { offset, mode, .. }: &Continuation) -> Subject {
+    let phase = match mode {
+        _ if *offset == Offset::Start => Phase::Opening,
+        Mode::CatchUp => Phase::CatchingUp,
+        _ => Phase::Polling,
+    };
+    let shape = KeptShape::new(shape.clone());
+    ledger::note(|notes| notes.push(Note::Query(shape.clone(), phase)));
+    Subject::query(0, &shape)
 }
 
 /// A first sync waits for its turn. It cannot be sent heartbeats, so after a while it is refused, before any work is done.

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Signal, Write};
 use super::orders::Order;
 use super::pace::{INTERVAL, Pace};
+use super::probe::Probe;
 
 /// A longer write is large.
 const SMALL_BYTES: usize = 8 << 10;
@@ -157,12 +158,21 @@ struct LineState {
     waker: AtomicWaker,
     /// Its task looks for orders whenever it is woken, so they are beside the credit, which it reads then anyway.
     orders: Mutex<(VecDeque<Order>, Option<Waker>)>,
+    probe: Probe,
 }
 
 impl Line {
     pub fn new(id: ConversationId, outbox: Arc<Outbox>) -> Line {
         let (credit, waiting, waker) = (i64::from(CREDIT_BYTES).into(), 0.into(), AtomicWaker::new());
-        Line(Arc::new(LineState { id, outbox, credit, waiting, waker, orders: Mutex::default() }))
+        Line(Arc::new(LineState {
+            id,
+            outbox,
+            credit,
+            waiting,
+            waker,
+            orders: Mutex::default(),
+            probe: Probe::default(),
+        }))
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -197,7 +207,17 @@ impl Line {
         }
     }
 
+    pub fn probe(&self) -> &Probe {
+        &self.0.probe
+    }
+
+    /// Has its task polled, though it may have nothing to do.
+    pub fn wake(&self) {
+        self.0.orders.lock().1.iter().for_each(Waker::wake_by_ref);
+    }
+
     pub(super) fn give_order(&self, order: Order) {
+        self.0.probe.note_order(&order);
         let (orders, waker) = &mut *self.0.orders.lock();
         orders.push_back(order);
         waker.iter().for_each(Waker::wake_by_ref);
@@ -205,14 +225,15 @@ impl Line {
 
     pub(super) fn poll_order(&self, context: &mut Context<'_>) -> Poll<Order> {
         let (orders, waker) = &mut *self.0.orders.lock();
+        // It is kept even if there is an order, for `Line::wake`.
+        waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
         orders.pop_front().map(Poll::Ready).unwrap_or_else(|| {
             *orders = VecDeque::new();
-            waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
             Poll::Pending
         })
     }
 
-    fn has_room(&self) -> bool {
+    pub fn has_room(&self) -> bool {
         self.0.credit.load(SeqCst) > 0 && self.0.waiting.load(SeqCst) == 0
     }
 

@@ -25,6 +25,7 @@ pub mod orders;
 mod pace;
 pub mod peer;
 pub mod placement;
+pub mod probe;
 pub mod relay;
 pub mod standby;
 mod weight;

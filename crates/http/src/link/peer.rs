@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use foldhash::fast::FixedState;
@@ -33,7 +33,26 @@ pub type Attend = Box<dyn Fn(u64, Line, Orders) -> AbortOnDropHandle<()> + Send 
 pub struct Peer {
     pub outbox: Arc<Outbox>,
     attend: Attend,
-    conversations: Mutex<HashMap<ConversationId, Attended, FixedState>>,
+    conversations: Arc<Conversations>,
+}
+
+type Conversations = Mutex<HashMap<ConversationId, Attended, FixedState>>;
+
+/// A way to a peer's conversations that does not keep them from ending.
+#[derive(Clone)]
+pub struct Lines(Weak<Conversations>);
+
+impl Lines {
+    pub fn are_gone(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+
+    /// Those that pass the test, and whose tasks are running.
+    pub fn find(&self, test: impl Fn(&Line) -> bool) -> Vec<Line> {
+        let Some(all) = self.0.upgrade() else { return Vec::new() };
+        let all = all.lock();
+        all.values().filter(|it| test(&it.line) && !it.task.is_finished()).map(|it| it.line.clone()).collect()
+    }
 }
 
 struct Attended {
@@ -43,7 +62,11 @@ struct Attended {
 
 impl Peer {
     pub fn new(account: &Account, attend: Attend) -> Peer {
-        Peer { outbox: Outbox::new(account), attend, conversations: Mutex::default() }
+        Peer { outbox: Outbox::new(account), attend, conversations: Arc::default() }
+    }
+
+    pub fn lines(&self) -> Lines {
+        Lines(Arc::downgrade(&self.conversations))
     }
 
     pub fn receive(&self, up: Up) {

@@ -218,7 +218,7 @@ impl Api {
                 self.health(Box::pin(self.is_operator(&request)).await)
             }
             (&Method::GET | &Method::HEAD, "/metrics") => Box::pin(self.metrics(request)).await,
-            (&Method::GET | &Method::HEAD, "/status" | status::REPORT) => {
+            (&Method::GET | &Method::HEAD, "/status" | status::REPORT | status::TOP) => {
                 Box::pin(self.status(request)).await
             }
             (&Method::GET | &Method::HEAD, "/v1/shapes") => Box::pin(self.claims(request)).await?,
@@ -336,8 +336,20 @@ impl Api {
             Ok(_) if request.uri.path() == status::REPORT => {
                 response::json(StatusCode::OK, &self.node.status().await)
             }
+            Ok(_) if request.uri.path() == status::TOP => {
+                self.top(&request).await.unwrap_or_else(Problem::into_response)
+            }
             Ok(_) => document("text/html; charset=utf-8", include_str!("status.html").to_owned()),
         }
+    }
+
+    async fn top(&self, Request { uri, caller, .. }: &Request) -> Result<Response, Problem> {
+        // A node that has no room for another client must still answer.
+        _ = caller.authenticate(None);
+        let unknown = || Problem::other(StatusCode::BAD_REQUEST, "use this build's `sharedview top`");
+        let inquiry = status::inquiry_in(uri.query()).ok_or_else(unknown)?;
+        let insight = inquiry.answer(&self.gate.access.users(), self.serving().ok().map(|it| &it.0)).await;
+        Ok(response::json(StatusCode::OK, &json!(insight)))
     }
 }
 

@@ -34,6 +34,7 @@ use self::waits::Waits;
 use crate::admission::{Handle, Received, Resumption};
 use crate::arrivals::{Need, Ticket};
 use crate::feed::Feed;
+use crate::ledger::{self, Note, Phase};
 use crate::listeners::Wakeup;
 use crate::refusal::Refusal;
 use crate::serve::Serve;
@@ -285,7 +286,17 @@ impl<S: ChannelShape> Channel<S> {
     /// Waits for something to tell the client. It is cancel-safe. An error ends the channel, whose client should
     /// resume from its last checkpoint on any node.
     pub async fn next(&mut self) -> Result<Update<S::Error>, Refusal> {
-        poll_fn(|context| self.poll_in_turn(context)).await
+        poll_fn(|context| {
+            ledger::note(|notes| notes.extend(self.notes()));
+            self.poll_in_turn(context)
+        })
+        .await
+    }
+
+    fn notes(&self) -> impl Iterator<Item = Note> {
+        let resting = self.resting.shapes().map(|(_, shape)| (shape, Phase::Following));
+        let all = self.slots.iter().map(|slot| (&slot.shape, slot.phase())).chain(resting);
+        all.filter_map(|(shape, phase)| Some(Note::Query(shape.subject()?.1.clone(), phase)))
     }
 
     fn poll_in_turn(&mut self, context: &mut Context<'_>) -> Poll<Result<Update<S::Error>, Refusal>> {

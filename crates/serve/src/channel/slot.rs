@@ -12,6 +12,8 @@ use sv_query::{Plan, Shape};
 
 use crate::admission::{Handle, Received, Resumption};
 use crate::feed::Feed;
+use crate::kept_shape::KeptShape;
+use crate::ledger::{self, Phase, Subject};
 use crate::listeners::Wakeup;
 use crate::path_change::PathChange;
 use crate::refusal::Refusal;
@@ -35,6 +37,11 @@ pub trait ChannelShape {
     /// The handle with which the client is to resume, in place of one that has been admitted.
     fn prolong(&self, handle: Handle) -> Handle {
         handle
+    }
+
+    /// Its user's number and its query, for `sharedview top`.
+    fn subject(&self) -> Option<(u32, &KeptShape)> {
+        None
     }
 
     /// The channel is about to drop the shape for this reason.
@@ -244,6 +251,9 @@ impl<S: ChannelShape> Slot<S> {
         context: &mut Context<'_>,
         wakeup: &Arc<Wakeup>,
     ) -> Poll<Result<bool, S::Error>> {
+        let _entered = ledger::enter(|| {
+            self.shape.subject().filter(|_| !self.has_feed()).map(|(user, shape)| Subject::query(user, shape))
+        });
         match &mut self.source {
             Source::Feed(_) => return Poll::Pending,
             Source::Failed(refusal) => return Poll::Ready(Err(refusal.clone().into())),
@@ -436,6 +446,14 @@ impl<S: ChannelShape> Slot<S> {
 
     pub fn has_feed(&self) -> bool {
         matches!(self.source, Source::Feed(_))
+    }
+
+    pub fn phase(&self) -> Phase {
+        match &self.source {
+            Source::Feed(feed) if feed.is_current() => Phase::Following,
+            Source::Feed(_) | Source::CatchUp(..) => Phase::CatchingUp,
+            Source::Admission(_) | Source::Failed(_) => Phase::Opening,
+        }
     }
 
     /// Whether it has caught up with the node.

@@ -11,6 +11,7 @@ use sv_model::{Group, Key, Position, Priority, planted};
 
 use super::{Feed, Step};
 use crate::client::ScopeReader;
+use crate::ledger::{self, Subject};
 use crate::narrowed::{Left, Narrowed, Parked, Stop};
 use crate::refusal::Refusal;
 
@@ -78,6 +79,7 @@ impl Feed {
         if whole.is_empty() {
             return Some(0);
         }
+        let _entered = ledger::enter(|| Some(Subject::query(0, &narrowed.shape)));
         let (work, first) = (WORK_AT_ONCE.min(EVENT_WORK * whole.len()), out.len());
         client.front.scheduler.try_spend(client.payer(), Priority::Move, work).then_some(())?;
         let look_up = |group: &Group, key: &Key, at| narrowed.look_up((group, key), (client.history(), at));

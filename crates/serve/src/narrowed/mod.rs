@@ -155,7 +155,7 @@ impl Narrowed {
             (own.identity, own.lineage.current()) == (self.identity, scope.lineage.current())
         };
         let own = own.filter(is_alike).ok_or_else(Refusal::overtaken)?;
-        node.note_name(&own, shape.text())?;
+        node.note_name(&own, shape)?;
         own.shape.get_or_init(|| self.shape.clone());
         own.chosen_at.fetch_max(self.chosen_at.load(Relaxed), Relaxed);
         count(reason);

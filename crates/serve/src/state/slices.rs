@@ -6,6 +6,7 @@ use sv_engine::Input;
 use tokio::time::Instant;
 
 use super::State;
+use crate::ledger::{self, Subject};
 
 /// A slice ends when the clients that it has woken have about five milliseconds of writing to do.
 const SLICE_ROWS: usize = 8192;
@@ -23,7 +24,10 @@ impl State {
                 return;
             }
             let plan = self.engine.next_plan().cloned();
+            let entered =
+                ledger::enter(|| Some(Subject::plan(self.engine.next_user(), plan.as_ref()?.digest)));
             self.step(Input::Work);
+            drop(entered);
             let done = self.engine.work_done();
             self.work_done.increment(done - std::mem::replace(&mut self.work_counted, done));
             let time = std::mem::replace(&mut now, Instant::now()).elapsed();

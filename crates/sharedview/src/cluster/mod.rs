@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use sv_cluster::net::{self, AnnouncementChannel, Credentials, Dialer, PeerTls};
 use sv_cluster::wire::Secret;
 use sv_cluster::{Cluster, ClusterNode, Links, LocalIngester, Roster};
-use sv_http::{Edge, Relay, Upstream, Workers};
+use sv_http::{Edge, Relay, Upstream, Users, Workers};
 use sv_jetstream::NodeList;
 use sv_ports::NodeId;
 use sv_serve::Serve;
@@ -26,7 +26,7 @@ pub use arguments::{ClusterArguments, NatsArguments, Role};
 use crate::arguments::{ServeArguments, check_secret_length};
 use crate::health::{ClusterView, HealthCheck};
 use crate::roles::{Roles, http_config, log_config, serve_config, start_ingest, start_store};
-use crate::status;
+use crate::{status, top};
 
 /// How long the other roles wait for ingest to check that the log on NATS belongs to this node's database.
 const INGEST_FIRST: Duration = Duration::from_secs(3);
@@ -94,7 +94,10 @@ impl Membership {
     }
 }
 
-pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>, Membership)> {
+pub async fn start(
+    arguments: &ServeArguments,
+    users: Users,
+) -> Result<(Roles, Arc<HealthCheck>, Membership)> {
     let flags = &arguments.cluster;
     ensure!(
         !(flags.has(Role::Serve) && flags.has(Role::Edge)),
@@ -164,6 +167,10 @@ pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck
         cluster.clone(),
         cluster,
     );
+    let (asked, address) = (roles.clone(), node.announcement().address);
+    let answer =
+        move |inquiry| top::of_member(Vec::from(inquiry), asked.clone(), users.clone(), address.clone());
+    tasks.spawn(channel.clone().answer(answer));
     let (reported, checked, reporter) = (roles.clone(), health.clone(), node.clone());
     tasks.spawn(channel.report(move || {
         status::of_member(

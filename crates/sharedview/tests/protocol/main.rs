@@ -32,6 +32,7 @@ mod shape_tools;
 mod snapshots;
 mod streams;
 mod subsets;
+mod top;
 mod unique_keys;
 mod unusual_values;
 mod witnesses;
