@@ -16,6 +16,7 @@
 mod cache;
 mod fill;
 mod group;
+mod latency;
 mod look_up;
 mod memory;
 mod merge;
