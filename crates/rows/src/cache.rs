@@ -116,14 +116,14 @@ impl RowCache {
         let is_move = read.priority == Priority::Move;
         let may_wait = read.after.is_none() && !(is_move && matches!(read.want, Want::Changes { .. }));
         let mut may_fill = true;
-        // Another's fill may fail, or be for a later position. The next round then has one of its own.
-        for is_last in [false, false, false, true] {
+        // If another's fill fails, it has a second round for one of its own.
+        for is_last in [false, false, true] {
             if let Some(groups) = self.find(read) {
                 return Ok(self.page(read, &groups).await);
             }
             let begin = || self.shared.fills.begin(read, self.demand(read), may_fill);
             let Some(filling) = (may_wait && !is_last).then(begin).flatten() else { break };
-            may_fill &= !filling.is_all_its_own();
+            may_fill &= !filling.has_begun_one();
             if !filling.wait(read, self.fuel.is_some(), filled_bytes).await? {
                 break;
             }
@@ -165,7 +165,7 @@ impl Store for RowCache {
         self.shared.reads[usize::from(answer.is_none())].increment(1);
         let mut page = match answer {
             Some(page) => page,
-            None => self.shared.fills.read(read).await?,
+            None => self.shared.fills.store.read(read).await?,
         };
         page.filled_bytes = page.filled_bytes.saturating_add(filled_bytes);
         Ok(page)

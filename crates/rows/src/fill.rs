@@ -2,8 +2,7 @@
 //!
 //! A fill is a task of its own, which goes on if its reader leaves. That reader waits for the first page, as it would have for
 //! the store's own answer. So does any other that would have asked the store for the same. They wait for the rest too if the
-//! store would have to sort or sift all of it. Otherwise a reader waits only [for a while](crate::underway), or about as long as
-//! [the store would take](crate::latency) if that is longer. A lens's move has only the second wait, and the engine's has neither.
+//! store would have to sort or sift all of it. Otherwise a reader waits only [for a while](crate::underway), and a move not at all.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -14,20 +13,18 @@ use parking_lot::Mutex;
 use sv_model::{Group, Item, Page, Position, Priority, Want, planted};
 use sv_ports::{Outage, Read, Store, StoreError, group_hash};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
 
 use crate::group::{Cached, ChangedRows, Logged, Phase};
-use crate::latency::Latency;
 use crate::memory::Demand;
 use crate::register::Groups;
 use crate::rows::Builder;
 use crate::sweep::SHORT_LIFETIME;
-use crate::underway::{Doing, PATIENCE, Underway};
+use crate::underway::{Doing, Underway};
 
-/// A fill is bounded by its reader's turn for as long as that reader waits. So many more may have outlived their readers.
-const MOST_UNAWAITED_FILLS: usize = 256;
-/// So many may go on past their first page.
+/// Fills outlive their readers, and so the readers' turns do not bound them. Fewer may go on past their first page.
+const MOST_FILLS: usize = 256;
 const MOST_LONG_FILLS: usize = 8;
 /// A read that has been lost does not keep its groups from being filled for longer than this.
 const PAGE_TIME: Duration = Duration::from_secs(60);
@@ -39,11 +36,8 @@ const MOST_SEEN: usize = 1 << 19;
 pub(crate) struct Fills {
     pub store: Arc<dyn Store>,
     pub groups: Groups,
-    latency: Latency,
     runtime: Handle,
-    /// Each fill has a clone of the first, and its reader has one of the second while it waits.
-    running: Arc<()>,
-    awaited: Arc<()>,
+    turns: Arc<Semaphore>,
     long_turns: Semaphore,
     /// The hashes of the groups that a plain first sync has read since a time, and in the period before it.
     seen: Mutex<(Instant, [HashSet<u64, FixedState>; 2])>,
@@ -54,40 +48,36 @@ type FirstPage = Result<u64, StoreError>;
 
 /// The fills that a read needs.
 pub(crate) struct Filling {
-    begun: Option<(oneshot::Receiver<FirstPage>, Arc<()>)>,
+    begun: Option<oneshot::Receiver<FirstPage>>,
     /// Each comes with whether the read lacks the rows of all its groups, and is no more urgent.
     all: Vec<(Underway, bool)>,
-    worthwhile_wait: Duration,
 }
 
 impl Filling {
     /// Returns whether the fills have all ended. What the read has cost the source is added to `filled_bytes`.
     pub async fn wait(self, read: &Read, is_lens: bool, filled_bytes: &mut u64) -> Result<bool, StoreError> {
-        if let Some((first_page, _awaited)) = self.begun {
+        if let Some(first_page) = self.begun {
             *filled_bytes += first_page.await.unwrap_or(Ok(0))?;
         }
         let is_move = read.priority == Priority::Move;
         let page_time = if is_move { MOVE_PAGE_TIME } else { PAGE_TIME };
         let needs_all =
             (matches!(read.want, Want::Ordered { .. }) || read.filter.is_some()) && (is_lens || !is_move);
-        let (patience, until) =
-            (if is_move { Duration::ZERO } else { PATIENCE }, Instant::now() + self.worthwhile_wait);
         for (mut fill, is_alike) in self.all {
             if is_alike && needs_all {
                 fill.wait_while_it_advances(page_time).await;
             } else if is_alike {
                 fill.wait_for_first_part(page_time).await;
             }
-            if !(fill.has_ended() || fill.wait(patience, until).await) {
+            if !(fill.has_ended() || !is_move && fill.wait().await) {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// Whether the read has a fill of its own for all that it lacks.
-    pub fn is_all_its_own(&self) -> bool {
-        self.begun.is_some() && self.all.len() == 1
+    pub fn has_begun_one(&self) -> bool {
+        self.begun.is_some()
     }
 }
 
@@ -102,21 +92,14 @@ struct Fill {
     short: Vec<Arc<Cached>>,
     through: Position,
     doing: Doing,
-    _running: Arc<()>,
+    _turn: OwnedSemaphorePermit,
 }
 
 impl Fills {
     pub fn new(store: Arc<dyn Store>, groups: Groups) -> Fills {
-        let ((running, awaited), long_turns) = (Default::default(), Semaphore::new(MOST_LONG_FILLS));
+        let (turns, long_turns) = (Arc::new(Semaphore::new(MOST_FILLS)), Semaphore::new(MOST_LONG_FILLS));
         let seen = Mutex::new((Instant::now(), Default::default()));
-        let (latency, runtime) = (Latency::default(), Handle::current());
-        Fills { store, groups, latency, runtime, running, awaited, long_turns, seen }
-    }
-
-    /// Asks the store, and notes how long it took.
-    pub async fn read(&self, read: Read) -> Result<Page, StoreError> {
-        let (priority, began) = (read.priority, Instant::now());
-        self.store.read(read).await.inspect(|_| self.latency.note(priority, began.elapsed()))
+        Fills { store, groups, runtime: Handle::current(), turns, long_turns, seen }
     }
 
     /// It is `None` if the read should go to the store.
@@ -150,24 +133,18 @@ impl Fills {
         let wants_rows = !matches!(read.want, Want::Changes { .. });
         let is_alike = |(priority, unnamed)| wants_rows && priority <= read.priority && unnamed == 0;
         let mut all = Vec::from_iter(others.into_iter().map(|(fill, size)| (fill, is_alike(size))));
-        let is_move = read.priority == Priority::Move;
-        let worthwhile_wait = match demand {
-            Demand::Occasional if is_move => Duration::ZERO,
-            _ => self.latency.worthwhile_wait(read.priority),
-        };
-        if is_move && worthwhile_wait.is_zero() && all.iter().any(|(_, is_alike)| !is_alike) {
+        if read.priority == Priority::Move && all.iter().any(|(_, is_alike)| !is_alike) {
             return None;
         } else if lacking.is_empty() {
-            return Some(Filling { begun: None, all, worthwhile_wait });
+            return Some(Filling { begun: None, all });
         }
         let new = Vec::from_iter(lacking.iter().filter(|it| it.1.is_none()).map(|it| it.0));
         (may_fill
             && register.begun.is_whole()
-            && Arc::strong_count(&self.running) < Arc::strong_count(&self.awaited) + MOST_UNAWAITED_FILLS
             && self.groups.memory.has_room(demand)
             && self.is_wanted(read, demand, &new))
         .then_some(())?;
-        let (_running, doing) = (self.running.clone(), Doing::begin());
+        let (turn, doing) = (self.turns.clone().try_acquire_owned().ok()?, Doing::begin());
         let (mut rowless, mut short, mut through) = (Vec::new(), Vec::new(), from);
         let size = (read.priority, lacking.len() as u16);
         for (group, cached) in lacking {
@@ -183,10 +160,10 @@ impl Fills {
             ..read.of_groups(Vec::new(), self.groups.memory.page_bytes())
         };
         all.push((doing.watch(), true));
-        let fill = Fill { fills: self.clone(), read, demand, rowless, short, through, doing, _running };
+        let fill = Fill { fills: self.clone(), read, demand, rowless, short, through, doing, _turn: turn };
         let (sender, first_page) = oneshot::channel();
         self.runtime.spawn(fill.run(sender));
-        Some(Filling { begun: Some((first_page, self.awaited.clone())), all, worthwhile_wait })
+        Some(Filling { begun: Some(first_page), all })
     }
 
     /// Whether the read's groups are likely to be read again. The cache has nothing of the `new` ones.
@@ -229,7 +206,9 @@ impl Fill {
         if read.groups.is_empty() {
             return Ok(Page::default());
         }
-        timeout(PAGE_TIME, self.fills.read(read.clone())).await.unwrap_or(Err(Outage::Overloaded.into()))
+        timeout(PAGE_TIME, self.fills.store.read(read.clone()))
+            .await
+            .unwrap_or(Err(Outage::Overloaded.into()))
     }
 
     async fn run(self, reader: oneshot::Sender<FirstPage>) {

@@ -16,7 +16,6 @@
 mod cache;
 mod fill;
 mod group;
-mod latency;
 mod look_up;
 mod memory;
 mod merge;

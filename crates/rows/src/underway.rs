@@ -81,10 +81,10 @@ impl Underway {
         work.whole.is_closed()
     }
 
-    /// Returns whether the work has ended by the time that it is so old, or by a later time.
-    pub async fn wait(&self, age: Duration, or_until: Instant) -> bool {
+    /// Returns whether the work has ended in time.
+    pub async fn wait(&self) -> bool {
         let Some(work) = self.0.upgrade() else { return true };
-        let deadline = or_until.max(work.began + age);
+        let deadline = work.began + PATIENCE;
         Instant::now() < deadline && timeout_at(deadline, work.whole.acquire()).await.is_ok()
     }
 }

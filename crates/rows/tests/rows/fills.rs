@@ -1,6 +1,5 @@
 //! Which reads fill their groups, who waits for that and pays for it, and when groups leave.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -108,55 +107,6 @@ async fn readers_of_the_same_groups_ask_a_slow_store_once_even_for_a_move() {
         assert!(pages.await.into_iter().all(|page| page.unwrap().items.len() == 300));
         assert!(world.store_reads() == 1 && is_hit(&world, rows_of(&world, 0..3)));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn while_the_whole_store_is_slow_a_reader_waits_for_another_fill_unless_that_has_stalled() {
-    for priority in [Priority::Move, Priority::FirstSync] {
-        let mut world = World::roomy();
-        put_projects(&mut world, 4);
-        let read = |projects| world.narrowed.read(Read { priority, ..rows_of(&world, projects) });
-        world.database.slowness.store(1000, Relaxed);
-        for empty in 100..150 {
-            read(empty..empty + 1).await.unwrap();
-        }
-        for (first, slowness, store_reads) in [(0, 1000, 1), (2, 50_000, 2)] {
-            world.store_reads();
-            world.database.slowness.store(slowness, Relaxed);
-            assert!(world.narrowed.read(rows_of(&world, first..first + 2)).now_or_never().is_none());
-            sleep(Duration::from_millis(1)).await;
-            world.database.slowness.store(0, Relaxed);
-            let began = Instant::now();
-            assert_eq!(read(first..first + 1).await.unwrap().items.len(), 100);
-            assert!(began.elapsed() <= Duration::from_secs(2), "{priority:?} waited {:?}", began.elapsed());
-            assert_eq!(world.store_reads(), store_reads, "{priority:?}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_late_reader_fetches_the_changes_that_a_fill_for_a_later_position_has_left_out() {
-    let mut world = World::roomy();
-    let at = put_projects(&mut world, 2);
-    world.put([Task::typical(200, 0, 0)]);
-    let late = world.read(groups(0, 0..2), Want::Rows { at });
-    let pages = join_all([rows_of(&world, [0]), late.clone()].map(|read| world.narrowed.read(read))).await;
-    assert!(pages.into_iter().map(|page| page.unwrap().items.len()).eq([101, 200]));
-    assert!(is_hit(&world, late));
-}
-
-#[tokio::test(start_paused = true)]
-async fn every_reader_who_waits_may_fill_and_those_who_have_left_keep_only_so_many_fills_going() {
-    let mut world = World::roomy();
-    world.put((0..1400).map(|id| Task::typical(id, id, 0)));
-    world.database.slowness.store(1000, Relaxed);
-    let read = |project| world.narrowed.read(rows_of(&world, [project]));
-    let hits = |projects: Range<u64>| projects.filter(|it| is_hit(&world, rows_of(&world, [*it]))).count();
-    join_all((0..700).map(read)).await;
-    assert_eq!(hits(0..700), 700);
-    (700..1400).for_each(|project| assert!(read(project).now_or_never().is_none()));
-    sleep(Duration::from_secs(2)).await;
-    assert_eq!(hits(700..1400), 256);
 }
 
 #[tokio::test(start_paused = true)]
