@@ -65,6 +65,7 @@ These describe whole parts at more length than the manual has room for, as they 
 
 - [A new path from a view to a socket](new-path.md): scopes, lenses, the row cache and the link, and the interfaces that lost.
 - [The row cache](row-cache.md): one copy of the rows for all threads, exact at any recent position. [Its second reading](row-cache-review.md) found no wrong answer, and why first syncs had become slow.
+- [Why reads miss the row cache](misses.md): related rows double the reads of the source, and ordered reads reach only a slow store. A fix for those lost.
 - [A plan for each text](templates.md): planning records what it does with the values, and what admitting a query still costs.
 - [The cost of an opening](cost-of-an-opening.md): a shape as a shared text and its values, what waiting for the source costs, and why the goals were missed.
 - [The layers of `http`](http-layers.md): two protocols on one gate and one admission, with no circles.
