@@ -1,6 +1,6 @@
 # The 250 promises at `40393311`
 
-This is the first check from outside of [the new path](new-path.md) under load. A model that wrote none of that code made it, on an optimised build, while eight others kept the machine's load near 100.
+This is the first check from outside of [the new path](new-path.md) under load. A model that wrote none of that code made it, on an optimised build, while other work kept the machine's load near 100.
 
 **Of [the promises](promises-at-e2cbe868.md), 68 held when they were tried, and 73 that held at [`4a650dc1`](promises-at-4a650dc1.md) were not tried again. 88 are broken, and 21 were not judged.** So at most 141 hold, where 152 did, and the goal of 190 is missed. Two of the six that have newly broken were fixed at once. The redesign has yet to end any lateness that the manual admits.
 

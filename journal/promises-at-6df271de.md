@@ -1,6 +1,6 @@
 # The record again, at `6df271de`
 
-This repeats [the morning's check](promises-at-40393311.md) after about 80 commits for speed. The same model read their code as they landed, and wrote none of it but the fix below. The builds had debug assertions and little optimisation, and the machine's load was 90 to 230. So **no promise about time was judged**, and the morning's verdicts stand otherwise.
+This repeats [the first check](promises-at-40393311.md) after about 80 commits for speed. The same model read their code as they landed, and wrote none of it but the fix below. The builds had debug assertions and little optimisation, and the machine's load was 90 to 230. So **no promise about time was judged**, and its verdicts stand otherwise.
 
 **No client had a wrong state or another's row, and no write was lost.** One bug was found: [a node that had once filled its memory refused new queries for good](bugs/full-node-stays-full.md).
 
@@ -21,11 +21,11 @@ Each run has 90 s of faults and 32 to 107 clients, over channels, event streams 
 - **7204** had three 409s for a changed column, 5 s after a migration that was made while a zone was coming back. The checker allows for 3 s.
 - **7204 and 7610** each had one query turn to `loading` after all stores were wiped, which is a known issue.
 - **Tight 7305** ended with writes still pending, after the checker had been starved for 106 s. Those went on changing the rows that three of Electric's clients were then compared with. It is void.
-- **Tight 7511** never recovered within a minute, in four runs. Two of them say that the node has no memory for another query, with `--memory 7MiB`. In the other two the checker was starved for over 70 s, and the cause is not established. The morning's build, run beside the last of them, also failed for lack of memory. So no tight run has passed since the morning, and none shows a regression.
+- **Tight 7511** never recovered within a minute, in four runs. Two of them say that the node has no memory for another query, with `--memory 7MiB`. In the other two the checker was starved for over 70 s, and the cause is not established. The first check's build, run beside the last of them, also failed for lack of memory. So no tight run has passed since that check, and none shows a regression.
 
 Three further runs at `7c23ec95` had 27 faults, of which many were restarts and promotions of Postgres, and 139,000 compared states. Their one flag was a right 409, for an offset from before a column's type changed.
 
-Of 163 older scripts that show a lost write, a wrong answer or a leak, 160 pass at `6df271de`. The same three fail as in the morning, for known issues.
+Of 163 older scripts that show a lost write, a wrong answer or a leak, 160 pass at `6df271de`. The same three fail as in the first check, for known issues.
 
 ## Aimed at the new code
 
@@ -44,6 +44,7 @@ The first run of the last script reported rows of another user. Its client swaps
 | Shedding of first syncs by lag, deleted with that feature | Its replacement requires 170 of 300 refusals from a late node, and none of a resume. It no longer shows that a node which is a second late refuses nobody. |
 | Pages from the store, given 1 MiB for 64 KiB | It has been restored. |
 | The order in which workers start, and the pace of readings of the source | Their numbers follow the new rules, and the second has a heavier load and lower bounds. |
+| A new label of an enum, which this check itself changed in `a295523c` | Another reader found it stricter. It required one refetch. It now requires keys in order through 32 labels, and a refetch at the 33rd. |
 | A new query on a channel during an outage | It required a 503, and now requires the page afterwards. |
 
 One run of `every_state_that_is_published_or_saved_is_exact_under_faults` had a needless refetch, at a load of 220. The handle shows that its offset was refused. That test's consent lasts for 5 s, and the part that failed took 47 s, so a lapse of access is the likely reason. None was logged, so that is not proved.
