@@ -27,6 +27,10 @@ Three further runs at `7c23ec95` had 27 faults, of which many were restarts and 
 
 Of 163 older scripts that show a lost write, a wrong answer or a leak, 160 pass at `6df271de`. The same three fail as in the first check, for known issues.
 
+## The last build, with cores to spare
+
+Eight more runs were of an optimised build of `7badca7b`, four at a time, at a load of about 25. They had faults of nodes, of the network and of zones, migrations and promotions, with seeds from 8101. The tight profile was left out. None had a wrong state or a lost write, and seven had no flag. In the other, two changes took 5.2 and 6.4 s behind a slowed serve node, where 5 s is allowed. That is a known issue.
+
 ## Aimed at the new code
 
 | script | what it tries | result |

@@ -104,3 +104,21 @@ At half size `9e18d8ca` took 180 µs for a commit, 70 for a delivery, 977 for an
 - **A serve node's kill limits the size that passes.** Half the size failed there in both runs, which were before `a5608a83` made more workers start.
 - **The third's longer run took more:** 9.24 cores and 11.4 GiB in 180 s, against 8.4 and 9.2 in 20 s. The builds differ too, and we do not know whether the memory levels off.
 - **In standard and rough the serve nodes take at least 1.9 times the release's CPU,** which is more than the edges save.
+
+## The support desk, beside the release
+
+These are two pairs in turn of `sweep --scenario tenants --sizes 150000`, built without link-time optimisation. The first pair had the machine to itself. The second ran beside a check of faults, whose load differed between its two runs. No answer was wrong.
+
+| µs of CPU for each | `4bf6f264` | `7badca7b` | the share in the first pair | the aim |
+|---|--:|--:|--:|--:|
+| a first screen: small tenants | 11,029; 14,717 | 7,966; 14,498 | **0.72** | 0.25 |
+| large | 47,911; 64,961 | 8,239; 13,600 | 0.17 | 0.25 |
+| a further query: small | 1,452; 3,089 | 561; 1,766 | **0.39** | 0.25 |
+| large | 59,804; 85,356 | 1,738; 3,645 | 0.03 | 0.25 |
+| a grant to all: small | 3,184; 5,335 | 1,550; 2,605 | **0.49** | 0.25 |
+| large | 1,882,255; 2,227,985 | 7,960; 14,140 | 0.004 | 0.25 |
+| a delivery | 265; 467 | 185; 407 | **0.70** | 0.5 |
+| a resume: small | 676; 1,319 | 969; 2,397 | **1.4** | 1 |
+| large | 750; 1,553 | 1,990; 4,595 | **2.7** | 1 |
+| the others' p99 beside grants, ms | 926; 741 | 24; 49 | | 100 ms |
+| peak memory, MiB | 912; 879 | 364; 383 | | |
