@@ -59,7 +59,7 @@ These are percentages of the time of each role's threads that used at least 1% o
 
 ## Beside the release
 
-These twelve runs of 20 s compare `4bf6f264` with `f95883ba`, in the order of the rows. `f95883ba` lacks `sharedview top` and the last fixes for overloads. Both ran under the newer Kestrel. To build the release's producer, delete the line `ranks: None` from its copy of `tables.rs`, or `build-in` fails. Times are in milliseconds.
+These twelve runs of 20 s compare `4bf6f264` with `f95883ba`, in the order of the rows. `f95883ba` lacks `sharedview top` and the last fixes for overloads. Both ran under the newer Kestrel. `build-in` then failed on the release's producer, for a new field of columns, and has since been mended. Times are in milliseconds.
 
 | mix, seed | build | cores | serve; edges | GiB | median | p99 of the worst 10 s | first sync, p99 | serve kill | edge kill | cores stolen |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
