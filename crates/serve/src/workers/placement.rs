@@ -11,8 +11,6 @@ use sv_engine::Map;
 /// Whoever has a clone keeps the user on the worker with this number.
 pub(crate) type Seat = Arc<usize>;
 
-/// A worker is full at this many times [`Placement::step`], however many there are.
-const MOST_STEPS: usize = 3;
 /// A worker is full once it is busy for this share of its time, whatever its queries.
 const BUSY: f64 = 0.5;
 /// It must have had a core for this much of that time. Otherwise the process lacks cores, and another worker would only add work.
@@ -79,10 +77,10 @@ impl Placement {
         seat
     }
 
-    /// Each worker follows the log and keeps the large views, so a second must be worth that. From the third on their number is
-    /// in proportion to the queries, because a worker must have time to spare for its share of a lost node's.
+    /// Each worker follows the log and keeps the large views, while a storm or a takeover lasts as long as one worker's share
+    /// of it. So their number grows with the square root of the queries (journal/following-the-log.md).
     fn most_queries(&self) -> usize {
-        (self.step * self.loads.len().min(MOST_STEPS)).max(1)
+        (self.step * self.loads.len()).max(1)
     }
 
     fn patience(&self) -> Duration {
@@ -172,8 +170,8 @@ mod tests {
     }
 
     #[test]
-    fn a_large_node_has_workers_in_proportion_to_its_queries() {
-        for (users, workers) in [(100, 1), (400, 2), (1500, 5), (3000, 10)] {
+    fn a_large_node_has_twice_the_workers_for_four_times_the_queries() {
+        for (users, workers) in [(100, 1), (400, 2), (1600, 4), (6400, 8)] {
             let mut placement = with_loads([Load::default()]);
             (0..users).for_each(|user| drop(placement.place(user, || true)));
             assert_eq!(placement.loads.len(), workers);
