@@ -8,7 +8,7 @@ Every reader and reviewer that an entry mentions was a model.
 
 These describe whole parts at more length than the manual has room for, as they were when [the manual was shortened](manual.md).
 
-- [A tour of the code](design/tour.md) follows one commit from the slot to a socket.
+- [A tour of the code](../docs/tour.md) follows one commit from the slot to a socket.
 - The parts are [the log](design/log.md), [the store](design/store.md), [the serve role](design/engine.md), [the cost of queries](design/queries.md), [Postgres](design/postgres.md), [migrations](design/migrations.md) and [Electric's subsets](design/subsets.md).
 - The tests are [the checker and its faults](design/checks.md), [the simulation](design/simulation.md) and [Kestrel's load](design/kestrel.md).
 - Past results are of [one machine](results/performance.md), [the fleet](results/fleet.md) and [the sweep](results/sweep.md). There are also the runs of [windows](results/windows.md) and [subsets](results/subsets.md), and failed runs of [channels](results/channels/failed-runs.md), [an upgrade](results/upgrade/slow-resume.md) and [the simulation](results/simulation/seed-519.md).
