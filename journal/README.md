@@ -223,6 +223,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Overload at `4bf6f264`](overload-at-4bf6f264.md): six ways in which restarts, outages and too much load made clients late, with no wrong answer.
 - [A reading of the engine's fixes since `4bf6f264`](engine-fixes-reading.md): what held on the real programs, the leaks that remained, and tests that a new 409 had made vacuous.
 - [Field reports at `4bf6f264`](field-reports-at-4bf6f264.md): faults that other engines' users have reported, and a support desk's queries, tried on this one.
+- [The fleet through a lost zone](fleet-through-a-lost-zone.md): 1.5 million clients with faults, a cold start from Postgres, and what the load generator had got wrong.
 - [The fleet on the new path](fleet-on-the-new-path.md): each run with 1.5 million clients, where its time went, and what breaks first in a larger one.
 - [Placing standbys and colleagues](placing-colleagues.md): a standby is where another zone would serve, and a team's channels share a node.
 - [The memory of stores and cached rows](memory-of-stores.md): idle groups go to a scratch file, and `--memory` bounds the whole process.

@@ -45,6 +45,8 @@ pub struct Shared {
     pub receipts: RefCell<Pile<Receipt>>,
     pub phase: Cell<Option<Phase>>,
     pub is_surging: Cell<bool>,
+    /// The nodes that a load balancer would send no new connection to, in order.
+    pub unhealthy: RefCell<Vec<u16>>,
     /// How many clients there have been that could have a screen.
     viewers: Cell<u32>,
     next_client: Cell<u32>,
@@ -55,7 +57,7 @@ pub struct Shared {
 impl Shared {
     pub fn new(assignment: Assignment, clock_offset: i64) -> Rc<Shared> {
         let random = Random::new(assignment.seed, 1_000 + assignment.index as u64).into();
-        let (progress, outcome, receipts, phase, is_surging, viewers, turn) = Default::default();
+        let (progress, outcome, receipts, phase, is_surging, unhealthy, viewers, turn) = Default::default();
         let next_client = Cell::new((assignment.index as u32) << CLIENT_BITS);
         Rc::new(Shared {
             assignment,
@@ -66,6 +68,7 @@ impl Shared {
             receipts,
             phase,
             is_surging,
+            unhealthy,
             viewers,
             next_client,
             turn,
@@ -75,6 +78,15 @@ impl Shared {
     /// Whether the part of the load that a phase measures is on.
     pub fn has(&self, part: Phase) -> bool {
         self.phase.get().is_none_or(|phase| phase == part)
+    }
+
+    /// The node that a load balancer gives a new connection. It is the wanted one, unless that is unhealthy and another is not.
+    pub fn route(&self, mut wanted: usize) -> usize {
+        let (unhealthy, nodes) = (self.unhealthy.borrow(), self.assignment.nodes.len());
+        while unhealthy.len() < nodes && unhealthy.binary_search(&(wanted as u16)).is_ok() {
+            wanted = self.random.borrow_mut().below(nodes);
+        }
+        wanted
     }
 
     pub fn number_client(&self) -> u32 {
@@ -134,6 +146,8 @@ pub struct Follower {
     own: OwnDelay,
     /// When the bytes that it read last reached the socket, by this machine's clock.
     arrived: i64,
+    /// The same for the head of its last successful response.
+    answered_at: i64,
     /// From the arrival of its last response until its next request, by the same clock.
     late_request: Range<i64>,
     next_sample: i64,
@@ -178,6 +192,7 @@ impl Follower {
             owed: None,
             own: OwnDelay::default(),
             arrived: 0,
+            answered_at: 0,
             late_request: 0..0,
             next_sample: 0,
             permit: None,
@@ -218,6 +233,11 @@ impl Follower {
     }
 
     async fn connect(&mut self, receive_buffer: Option<u32>) -> Result<Connection> {
+        // A balancer that prefers no node deals each connection anew, so a client that a node has given up goes elsewhere.
+        if !self.shared.assignment.affinity {
+            self.node = self.preference.below(self.shared.assignment.nodes.len());
+        }
+        self.node = self.shared.route(self.node);
         let (began, node) = (now(), self.shared.assignment.nodes[self.node]);
         if self.lost_node().is_some() {
             self.shared.take_turn().await;
@@ -312,9 +332,14 @@ impl Follower {
         match piece {
             Piece::Head(head) => {
                 // The real client adopts this offset at once. Doing the same exposes an offset that is ahead of
-                // the rows, which would skip some if the connection broke.
+                // the rows, which would skip some if the connection broke. It adopts the handle too, which records
+                // that the proxy let this request through.
                 if streams && head.status == 200 {
                     self.offset = head.offset.clone().context("no electric-offset")?;
+                    self.handle = Some(head.handle.clone().context("no electric-handle")?);
+                }
+                if head.status == 200 {
+                    self.answered_at = self.arrived;
                 }
                 exchange.head = head;
             }
@@ -373,7 +398,9 @@ impl Follower {
         match head.status {
             200 => {}
             409 => {
-                self.refetch(head.handle, "409");
+                let reason = head.refetch_reason.as_deref().unwrap_or("409");
+                let minutes = (self.arrived - self.answered_at) / (60 * SECOND);
+                self.refetch(head.handle, &format!("{reason}, {minutes} min after the last answer began"));
                 return Ok(());
             }
             status => bail!("status {status}: {}", String::from_utf8_lossy(&error)),
@@ -450,4 +477,31 @@ pub async fn idle_connection(
     let current = sv_testbed::eventually("the first client", Duration::from_secs(60), current);
     tokio::select! { () = follower.follow() => {}, current = current => current? }
     Ok(async move || Ok(Box::new(follower.open_and_stall().await?) as _))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_that_is_cut_off_resumes_with_the_handle_that_it_began_with() {
+        let assignment = Assignment { nodes: vec![([127, 0, 0, 1], 1).into()], ..Assignment::default() };
+        let mut follower =
+            Follower::new(&Shared::new(assignment, 0), Subscription::Visible(1), Habit::Ordinary);
+        follower.handle = Some("earlier".into());
+        let (handle, offset) = (Some("renewed".into()), Some("7_0".into()));
+        let head = Head { status: 200, handle, offset, ..Head::default() };
+        follower.take(Piece::Head(head), true, &mut Exchange::default()).unwrap();
+        assert!(follower.target().contains("&handle=renewed"), "{}", follower.target());
+    }
+
+    #[test]
+    fn a_new_connection_avoids_unhealthy_nodes_unless_all_are() {
+        let nodes = vec![([127, 0, 0, 1], 1).into(); 3];
+        let shared = Shared::new(Assignment { nodes, ..Assignment::default() }, 0);
+        for (unhealthy, expected) in [(vec![], [0, 1, 2]), (vec![0, 2], [1; 3]), (vec![0, 1, 2], [0, 1, 2])] {
+            shared.unhealthy.replace(unhealthy);
+            assert_eq!([0, 1, 2].map(|wanted| shared.route(wanted)), expected);
+        }
+    }
 }

@@ -32,6 +32,7 @@ pub struct Head {
     pub handle: Option<String>,
     pub offset: Option<String>,
     pub cursor: Option<String>,
+    pub refetch_reason: Option<String>,
     pub closes: bool,
     pub gzipped: bool,
 }
@@ -280,6 +281,7 @@ impl Response {
             handle: header("electric-handle"),
             offset: header("electric-offset"),
             cursor: header("electric-cursor"),
+            refetch_reason: header("sharedview-refetch-reason"),
             closes: header("connection").is_some_and(|value| value.eq_ignore_ascii_case("close")),
             gzipped: header("content-encoding").is_some_and(|value| value == "gzip"),
         }))?;

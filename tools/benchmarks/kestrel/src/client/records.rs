@@ -45,10 +45,12 @@ pub struct Assignment {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with [`Progress`], as are the next five.
+    /// Answered with [`Progress`], as are the next six.
     Progress,
     /// These nodes, and no others, have stopped answering their health checks.
     Silent(Vec<u16>),
+    /// These nodes, and no others, fail their health checks or do not answer them.
+    Unhealthy(Vec<u16>),
     /// Clients do only what belongs to this phase, or with `None` everything.
     Phase(Option<Phase>),
     /// A [surge](crate::model::overload::Overload::Surge) is on, or is not.

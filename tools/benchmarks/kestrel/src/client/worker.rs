@@ -87,6 +87,7 @@ async fn obey<All: 'static, Churn: Future<Output = All> + 'static>(
                 let address = |node| shared.assignment.nodes[usize::from(node)];
                 super::silent_nodes::give_up(nodes.into_iter().map(address).collect())?
             }
+            Request::Unhealthy(nodes) => *shared.unhealthy.borrow_mut() = nodes,
             Request::Begin => {
                 let (end, ended) = oneshot::channel::<()>();
                 (phase, end_churn) = (spawn_local(churn(phase.await?, ended)), Some(end));

@@ -134,6 +134,7 @@ impl Person {
     }
 
     async fn upgrade(&mut self) -> Result<(Connection, Response, Vec<u8>)> {
+        self.node = self.crowd.shared.route(self.node);
         let (crowd, began) = (&self.crowd, crate::now());
         if self.lost_node().is_some() {
             crowd.shared.take_turn().await;

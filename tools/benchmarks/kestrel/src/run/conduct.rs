@@ -254,7 +254,7 @@ impl Stage {
         let start = from + self.load.profile.lead_in();
         let end = start / SECOND + 1 + i64::from(self.load.profile.seconds);
         self.say(format!("the measured run is over by {end}, in seconds since 1970"));
-        let mut checks = self.await_outside_faults(start, &faults)?;
+        let mut checks = self.start_health_checks(start, &faults)?;
         let writing = self.start_writing(from, start + i64::from(seconds) * SECOND)?;
         let phases = self.conduct_phases(from, &stop).await?;
         let begin = if phases.is_empty() { Request::Begin } else { Request::Phase(None) };
@@ -267,6 +267,9 @@ impl Stage {
             new_nodes_share = new_nodes_share.or(self.conduct_overload(second, &mut relayed).await?);
             self.divide_cores(second)?;
             self.show(second, &samples, &writing);
+            if let Some(unhealthy) = checks.take_unhealthy() {
+                self.tell_workers(&Request::Unhealthy(unhealthy)).await;
+            }
             if let Some(silent) = checks.take_change() {
                 self.say(format!("{} nodes are silent", silent.len()));
                 self.tell_workers(&Request::Silent(silent)).await;
@@ -342,8 +345,9 @@ impl Stage {
         })
     }
 
-    fn await_outside_faults(&self, start: i64, faults: &[(u32, Fault)]) -> Result<HealthChecks> {
-        if !self.options.has_outside_faults() {
+    /// It also says when to cause each fault that is left to somebody else.
+    fn start_health_checks(&self, start: i64, faults: &[(u32, Fault)]) -> Result<HealthChecks> {
+        if self.options.hosts.nodes.is_empty() {
             return Ok(HealthChecks::default());
         }
         for (second, fault) in faults.iter().filter(|(_, fault)| fault.is_outside()) {
