@@ -38,6 +38,9 @@ const MORE_TEAMS: &str = "
     INSERT INTO team_members SELECT t, u FROM generate_series(20, 39) t, generate_series(1, 6) u WHERE (t + u) % 2 = 0;
     INSERT INTO team_members SELECT DISTINCT team_id, 9 FROM team_projects";
 
+/// A transaction that changes several tasks must begin with this, or it can deadlock with the stage's writer.
+const TAKE_TURN: &str = "SELECT pg_advisory_xact_lock(0)";
+
 /// One NATS server starts faster than three. Subscriptions hardly linger, so a resume must read the store.
 fn small() -> ClusterOptions {
     let engine =
@@ -141,7 +144,7 @@ async fn write(url: String, mut stopped: oneshot::Receiver<()>) -> Result<()> {
             format!("UPDATE tasks SET title = md5(random()::text) WHERE project_id = {project}"),
         ];
         let transaction: Vec<_> = statements.into_iter().filter(|_| random.random_bool(0.4)).collect();
-        source.batch_execute(&transaction.join(";")).await?;
+        source.batch_execute(&format!("{TAKE_TURN};{}", transaction.join(";"))).await?;
         sleep(Duration::from_millis(20)).await;
     }
     Ok(())

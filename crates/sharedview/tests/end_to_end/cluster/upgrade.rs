@@ -12,8 +12,8 @@ use serde_json::json;
 use sv_checker::{Capture, Client, Query, Refetches, Transport, now};
 use sv_testbed::{Cluster, ClusterOptions, Engine, EngineOptions, Postgres, earlier_engine, engine_binary};
 
-use super::{MORE_TEAMS, Stage, small, total};
-use crate::scene::{Processes, Scene, TEAMS, TOUCH, catch_up, header, visible_to};
+use super::{MORE_TEAMS, Stage, TAKE_TURN, small, total};
+use crate::scene::{PATIENCE, Processes, Scene, TEAMS, TOUCH, catch_up, header, visible_to};
 
 const FILLS: &str = r#"sharedview_store_filled_groups_total{from="source"}"#;
 /// A move and some changes, which every query below notices.
@@ -49,15 +49,20 @@ async fn leave(scene: &mut Scene<impl Processes>) -> Result<Vec<Client>> {
         scene.follow(&query).await?;
     }
     let mut unfinished = scene.nodes.client(&visible_to(9), Transport::LongPoll).untimed();
-    unfinished.request().await;
-    ensure!(unfinished.handle().is_some() && unfinished.position() == 0, "its first sync has more pages");
+    let first_page = async {
+        while unfinished.handle().is_none() {
+            unfinished.request().await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, first_page).await?;
+    ensure!(unfinished.position() == 0, "its first sync has more pages");
     clients.push(unfinished);
-    scene.commit_for_all(WRITES).await?;
+    scene.commit_for_all(&format!("{TAKE_TURN};{WRITES}")).await?;
     Ok(clients)
 }
 
 async fn come_back(scene: &Scene<impl Processes>, clients: Vec<Client>, left_at: u64) -> Result<()> {
-    let last = scene.commit(TOUCH).await?;
+    let last = scene.commit(&format!("{TAKE_TURN};{TOUCH}")).await?;
     for mut client in clients {
         client.was_away_since(left_at);
         catch_up(&mut client, last).await.map(|()| client.leave())?;
@@ -97,11 +102,14 @@ async fn upgrade_a_cluster(
     for node in stage.cluster().nodes() {
         stop(node).await?;
     }
-    stage.scene.commit(WRITES).await?;
+    stage.scene.commit(&format!("{TAKE_TURN};{WRITES}")).await?;
     prepare(&stage.scene.postgres).await?;
-    stage.cluster().nodes().try_for_each(|node| node.respawn())?;
-    stage.cluster().wait_until_healthy().await?;
-    stage.cluster().wait_until_placed(3).await?;
+    // A store that is asked for rows while their other copy is still starting rightly reads them from Postgres.
+    let cluster = stage.cluster();
+    cluster.ingest.iter_mut().chain(&mut cluster.store).try_for_each(|node| node.respawn())?;
+    cluster.wait_until_placed(3).await?;
+    cluster.serve.iter_mut().try_for_each(|node| node.respawn())?;
+    cluster.wait_until_healthy().await?;
     stage.scene.excuse(from, refetches.clone());
 
     come_back(&stage.scene, absent, from).await?;
