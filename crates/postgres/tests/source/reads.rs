@@ -221,8 +221,8 @@ async fn scans_come_in_parts_and_leave_room_for_moves(options: PostgresOptions) 
 
     drop(stalled);
     assert!(read(&[]).await?.next().await.unwrap().is_ok());
-    // Connections that die while idle are not handed out.
-    let ours = "FROM pg_stat_activity WHERE application_name = 'sharedview' AND query LIKE '%UNION ALL%'";
+    // Connections that die while idle are not handed out. Only those that have read are ended, and not the monitor's.
+    let ours = "FROM pg_stat_activity WHERE query ^@ 'WITH RECURSIVE calls'";
     postgres.execute(&format!("SELECT pg_terminate_backend(pid) {ours}")).await?;
     until(&postgres, &format!("SELECT count(*) = 0 {ours}")).await?;
     follower.read("t", &[0], &["7"]).await.map(drop)
