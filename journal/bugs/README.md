@@ -4,6 +4,9 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 
 # The bugs of `4bf6f264`
 
+- [A clock that nobody watched revealed a lapse](unwatched-clock-reveals-a-lapse.md)
+- [An imported shape outlasted a policy that no trigger announced](policy-changes-with-no-trigger.md)
+- [A backdated token vouches for the time before it was issued](backdated-token-vouches-for-its-past.md)
 - [Narrow windows were late after a grant](narrow-windows-were-late-after-a-grant.md): `late/one-inbox-for-fifty-agents`
 - [The client failed on bad networks](client-fails-on-bad-networks.md), and a certificate with only a common name was refused: six scripts in `field/`
 - [A full disk stopped every write](full-disk-stops-every-write.md): `reread/full-disk-stops-every-write`

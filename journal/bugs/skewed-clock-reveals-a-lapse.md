@@ -19,6 +19,8 @@ The settings are in the ingest process's memory, so a skew that was corrected be
 
 ## Why the rest stays
 
+The rest has [since been fixed](unwatched-clock-reveals-a-lapse.md).
+
 A clock can go wrong and be put right while no leader runs. Take two histories with one outage, in which a row comes and goes with the same commit times. In one the clock was right, and the user's token was valid then. In the other the clock was wrong, and the token had expired. The log and every reading of the clock are the same in both.
 
 So a node either sends the row in both, or makes the client refetch in both. The second would close the leak, and is not built: every client with a lapse would refetch if its token ended or began during an outage. Commit times that lie outside the outage could betray a large skew, and the engine does not use them.

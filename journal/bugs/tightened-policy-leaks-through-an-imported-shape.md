@@ -58,4 +58,6 @@ A table's definition already says whether it has row-level security. So when a t
 
 ## Why the rest stays
 
+The rest has [since been fixed](policy-changes-with-no-trigger.md).
+
 Without event triggers, nothing in the log says that a commit changed a policy. The leader learns it by reading the catalog afterwards. It could close the leak by holding up the stream until it has looked, or by doubting every imported shape at each write to the catalog. Neither is built, so this is no proof that a fix is impossible. `FORCE ROW LEVEL SECURITY` has the same delay with triggers. The remedy is to let an administrator install the triggers, or to deploy the new shapes before the migration.

@@ -159,7 +159,8 @@ impl Admission {
                 None => (holder.prolong(handle), None),
                 Some(lapse) => {
                     Box::pin(async {
-                        let lapse = lapse.by_source_clock(&self.serve).await?;
+                        let lapse =
+                            &lapse.by_source_clock(&self.serve, subscription.identity().epoch).await?;
                         check_outside(subscription, offset, lapse).await?;
                         // A page has no changes. Its handle keeps the lapse for those that follow.
                         if matches!(place, Offset::Within(..)) {

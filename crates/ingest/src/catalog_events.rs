@@ -152,8 +152,7 @@ fn doubt_unread_policies(catalog: &mut Catalog, table: &Table) {
     if table.row_security
         && catalog.policies.get(&key).is_none_or(|it| it.objects.first() != Some(&table.id.0))
     {
-        let first_hash = catalog.first_policies_hash(&table.name).map(String::from);
-        let doubted = TablePolicies { objects: vec![table.id.0], first_hash, ..TablePolicies::default() };
+        let doubted = catalog.unread_policies(&table.name, table.id.0);
         Arc::make_mut(&mut catalog.policies).insert(key, doubted);
     }
 }

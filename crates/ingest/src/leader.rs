@@ -19,6 +19,7 @@ use crate::acknowledgements::Acknowledgements;
 use crate::batcher::Batcher;
 use crate::continuity::{Discontinuity, Proof};
 use crate::election::{StepDown, next_events};
+use crate::findings::Findings;
 use crate::incarnations::{self, Timekeeper};
 use crate::ingester::Phase;
 use crate::leadership::Leadership;
@@ -55,6 +56,7 @@ pub struct Leader {
     keeping_time: JoinSet<Option<Position>>,
     clock: Clock,
     netting: Netting,
+    findings: Findings,
     batcher: Batcher,
     acknowledgements: Acknowledgements,
     /// The transaction that is being received. It is `None` between transactions, and during one that the log
@@ -97,6 +99,7 @@ impl Leader {
             batcher: Batcher::new(epoch, position, config.batch_bytes),
             acknowledgements: Acknowledgements::new(needless, config.majority.is_some()),
             timekeeper: Timekeeper::new(saved, config.anchor_interval),
+            findings: Findings::new(saved),
             replicated_times,
             keeping_time: JoinSet::new(),
             clock: saved.clock,
@@ -201,7 +204,7 @@ impl Leader {
                     self.netting.change(change, written_at)?
                 }
                 SourceEvent::CatalogEvent(catalog_event) if self.open.is_some() => {
-                    self.netting.catalog_event(catalog_event)
+                    self.findings.catalog_event(catalog_event, &mut self.netting)
                 }
                 SourceEvent::Sorted(changes) if self.open.is_some() => {
                     changes.first_writes().keys().for_each(|table| self.note_write(*table));
@@ -211,11 +214,18 @@ impl Leader {
                 SourceEvent::Progress(position) if self.open.is_none() => {
                     self.acknowledgements.progress(position);
                     self.batcher.progress(match self.starts.first() {
+                        _ if self.findings.hold_progress() => position.min(self.batcher.frontier()),
                         Some(next) => position.min(next.after),
                         None => self.timekeeper.limit_progress(position),
                     });
                 }
                 SourceEvent::Clock(time) => self.note_clock(time),
+                SourceEvent::Found(finding) => {
+                    self.findings.push(finding);
+                    if self.findings.hold_progress() {
+                        self.commit_anchor();
+                    }
+                }
                 SourceEvent::Change(..)
                 | SourceEvent::CatalogEvent(_)
                 | SourceEvent::Sorted(_)
@@ -320,11 +330,15 @@ impl Leader {
             self.netting.begin_incarnation(self.starts[0].after, self.starts[passed - 1].incarnation);
             self.starts.drain(..passed);
         }
+        if self.open.is_some() {
+            self.findings.begin(anchor.position, &mut self.netting);
+        }
     }
 
     async fn commit(&mut self) -> Result<(), StepDown> {
         let Some((anchor, origin)) = self.open.take() else { return Ok(()) };
-        let netted = self.netting.commit()?;
+        let mut netted = self.netting.commit()?;
+        netted.catalog = netted.catalog.or_else(|| self.findings.owed_catalog(&self.netting));
         if let Some(catalog) = &netted.catalog {
             self.leadership.session.follow(catalog.clone());
         }

@@ -24,6 +24,7 @@ mod config;
 mod continuity;
 mod election;
 mod fills;
+mod findings;
 mod incarnations;
 mod ingester;
 mod leader;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream, StreamExt};
 use smallvec::SmallVec;
 use sv_model::{Catalog, Change, Column, Incarnation, Key, Position, Row, Slot, Table, TableId};
-use sv_ports::{CatalogEvent, SortedChanges};
+use sv_ports::{CatalogEvent, Finding, SortedChanges};
 use sv_sort::{Merge, Sorter};
 
 use crate::catalog_events;
@@ -70,6 +70,14 @@ impl Netting {
     pub fn catalog_event(&mut self, catalog_event: CatalogEvent) {
         let position = self.position;
         catalog_events::fold(self.catalog_mut(), catalog_event, position);
+    }
+
+    /// Folds a finding into the open transaction's catalog.
+    pub fn note_finding(&mut self, finding: &Finding) {
+        match finding {
+            Finding::Policies(stamps) => self.catalog_mut().doubt_policies_unlike(stamps),
+            Finding::Unwatched(commits) => self.catalog_mut().skews.note_unwatched(*commits),
+        }
     }
 
     /// The open transaction is replicated, and writes to the table. The source may have yet to say that one could.

@@ -49,13 +49,13 @@ pub use named_shapes::{FileId, ShapeName, ShapesVersion};
 pub use names::NameChanges;
 pub use order::{Order, SortColumn, SortKey, SortType};
 pub use ordered_range::{Edge, OrderedRange};
-pub use policies::{Policies, TablePolicies};
+pub use policies::{Policies, PolicyStamps, TablePolicies};
 pub use position::{Epoch, Mark, Position, Xid};
 pub use printing::one_line;
 pub use ranks::Ranks;
 pub use read::{Cursor, Item, Page, Priority, Want};
 pub use row::{Cell, Cells, Row, Slot, WIDE_VALUE_BYTES, write_cell};
-pub use skews::{LEAST_SKEW_SECONDS, Skews};
+pub use skews::{LEAST_SKEW_SECONDS, Skews, UnwatchedCommits};
 pub use statistics::{ColumnStatistics, Revision};
 pub use witness::{CommitTime, CommitTimes, Witness};
 

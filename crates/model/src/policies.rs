@@ -2,6 +2,7 @@
 //! imported from policies which have changed since.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,9 @@ const NO_HASH: &str = "none";
 
 /// It has each table with row-level security, under its [key](TablePolicies::key).
 pub type Policies = BTreeMap<String, TablePolicies>;
+
+/// The oid and the [stamp](TablePolicies::stamp) that each such table has in the database.
+pub type PolicyStamps = BTreeMap<TableName, (u32, String)>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TablePolicies {
@@ -39,6 +43,26 @@ impl TablePolicies {
 }
 
 impl Catalog {
+    /// Doubts the policies of every table whose stamp is not among these.
+    pub fn doubt_policies_unlike(&mut self, stamps: &PolicyStamps) {
+        let mut all = Policies::clone(&self.policies);
+        all.values_mut().for_each(TablePolicies::doubt);
+        for (table, (id, stamp)) in stamps {
+            let key = TablePolicies::key(table);
+            let known = self.policies.get(&key).cloned().unwrap_or_else(|| self.unread_policies(table, *id));
+            if known.stamp == *stamp || !all.contains_key(&key) {
+                all.insert(key, known);
+            }
+        }
+        self.policies = Arc::new(all);
+    }
+
+    /// What is known of a table's policies before the leader has read them.
+    pub fn unread_policies(&self, table: &TableName, id: u32) -> TablePolicies {
+        let first_hash = self.first_policies_hash(table).map(String::from);
+        TablePolicies { objects: vec![id], first_hash, ..TablePolicies::default() }
+    }
+
     /// The table's [`TablePolicies::first_hash`], if it has one, or is synced without row-level security.
     pub fn first_policies_hash(&self, table: &TableName) -> Option<&str> {
         let known = self.policies.get(&TablePolicies::key(table)).and_then(|it| it.first_hash.as_deref());

@@ -33,6 +33,11 @@ fn other_builds_can_read_and_extend_a_batch() {
     [-4, 64].into_iter().for_each(|skew| catalog.skews.set(skew, u32::MAX));
     skewed.transactions[0].catalog = Some(Arc::new(Catalog { terms_since: Some(u32::MAX), ..catalog }));
     golden::check_encoded("batch-with-skews", &golden::open_batch(&skewed.encode()), recode);
+    let (mut unwatched, mut catalog) = (sample::batch(), Catalog::clone(&sample::catalog()));
+    let [after, through] = [1, 2].map(sv_model::Position);
+    catalog.skews.note_unwatched(sv_model::UnwatchedCommits { after, through, until: u32::MAX });
+    unwatched.transactions[0].catalog = Some(Arc::new(catalog));
+    golden::check_encoded("batch-with-unwatched-commits", &golden::open_batch(&unwatched.encode()), recode);
     let sealed = golden::bytes("batch-sealed", &sample::batch().encode());
     assert_eq!(Batch::decode(&sealed), Ok(sample::batch()));
 }

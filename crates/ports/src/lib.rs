@@ -39,7 +39,7 @@ pub use room::{Reserved, Reserving, Room};
 pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
 pub use single_flight::{SharedReading, SingleFlight};
 pub use source::{
-    CatalogEvent, HeldStream, IncarnationStart, KeysToRead, Kinship, OpenedSource, ReplicatedTime,
+    CatalogEvent, Finding, HeldStream, IncarnationStart, KeysToRead, Kinship, OpenedSource, ReplicatedTime,
     RestartRecord, Rewritten, SortedChanges, Source, SourceEvent, SourceServer, SourceSession, database_of,
 };
 pub use store::{CommitsRead, Read, Store, StoreError};

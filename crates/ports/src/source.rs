@@ -82,6 +82,17 @@ pub enum SourceEvent {
     /// What the source's clock said when it sent what follows, in the unit of [`Anchor::committed_at`]. It is sent
     /// between transactions, whenever the clock has moved by a good part of a second.
     Clock(i64),
+    /// It may come anywhere, and concerns all that follows.
+    Found(Finding),
+}
+
+/// Something that the source's log does not say. It enters the catalog with the next transaction. Two ingesters may find it
+/// at different positions, so it may only make nodes refuse more, and must change no stream.
+#[derive(Clone, Debug)]
+pub enum Finding {
+    /// The policies as they were stored at some time after the commits that follow, up to the next such finding.
+    Policies(Arc<sv_model::PolicyStamps>),
+    Unwatched(sv_model::UnwatchedCommits),
 }
 
 /// A transaction's changes, which the source has sorted while the transaction was in progress.

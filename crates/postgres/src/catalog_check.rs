@@ -144,6 +144,7 @@ pub async fn check(session: &SessionState, writer: &[Xid], position: Position) -
         None => call(session, "SELECT @name@.take_outcome()", &[]).await?,
     };
     session.has_catalog_changed.store(true, Ordering::SeqCst);
+    session.may_policies_have_changed.store(true, Ordering::SeqCst);
     session.lock_budget.note_catalog_check();
     if session.acquired.installation.watchers.is_none() && outcome.routine_seconds == 0.0 {
         session.table_changed.notify_one();

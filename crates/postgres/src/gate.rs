@@ -14,7 +14,9 @@ use crate::catalog_check::Detection;
 use crate::catalog_poll::CatalogPoll;
 use crate::error::{Error, Result};
 use crate::incarnations::raise_broadcast_limit;
+use crate::policy_watch::PolicyWatch;
 use crate::session::SessionState;
+use crate::unwatched::Unwatched;
 
 /// The events that arrive during one check wait for the next, up to this many bytes. Beyond that the walsender
 /// waits.
@@ -50,6 +52,7 @@ async fn run(
     checked: &mpsc::Sender<Vec<SourceEvent>>,
 ) -> Result<Infallible> {
     let mut catalog = (session.acquired.detection != Detection::Notices).then(|| CatalogPoll::new(session));
+    let (mut policies, mut unwatched) = (PolicyWatch::default(), Unwatched::default());
     let mut queue = Queue { unchecked, held: Decoded::default(), urgency: Urgency::Progress };
     let [mut rested, mut last_pass] = [Instant::now(); 2];
     let mut pace = Pace::of_commits(session.target.batch_interval, last_pass);
@@ -70,6 +73,8 @@ async fn run(
                 Some(catalog) => catalog.poll(&mut events).await?,
                 None => raise_broadcast_limit(session).await.map(|()| Duration::ZERO)?,
             };
+            let findings = [policies.find(session, &events).await?, unwatched.find(session, &events).await?];
+            events.splice(..0, findings.into_iter().flatten().map(SourceEvent::Found));
             let _ = checked.send(events).await;
             Ok::<_, Error>(interval)
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
-use sv_model::{Catalog, Policies, TableName, TablePolicies};
+use sv_model::{Catalog, Policies, PolicyStamps, TableName, TablePolicies};
 use sv_ports::CatalogEvent;
 
 use crate::client::{Connection, array};
@@ -50,6 +50,12 @@ pub async fn find(connection: &mut Connection) -> Result<Policies> {
         all.insert(TablePolicies::key(&table.name), table.hash(connection).await?);
     }
     Ok(all)
+}
+
+/// It is a call that the stream waits for.
+pub async fn stamps(session: &SessionState) -> Result<PolicyStamps> {
+    let stored: Vec<Stored> = crate::catalog_check::call(session, STORED, &[]).await?;
+    Ok(stored.into_iter().map(|table| (table.name, (table.id, table.stamp))).collect())
 }
 
 /// Brings the catalog's policies up to date. Returns false if it could not read them all. No table's owner may stop the engine

@@ -97,6 +97,8 @@ pub struct SessionState {
     pub records_limit: AtomicBool,
     /// Set by each check of the catalog, and cleared by the monitor.
     pub has_catalog_changed: AtomicBool,
+    /// The same, but it is cleared by the [`PolicyWatch`](crate::policy_watch::PolicyWatch).
+    pub may_policies_have_changed: AtomicBool,
     /// Without event triggers, it tells the monitor of each check that finds a followed table changed.
     pub table_changed: Notify,
     pub recent_heads: Mutex<RecentHeads>,
@@ -131,6 +133,7 @@ impl SessionState {
             unanswered: AtomicU32::new(0),
             records_limit: AtomicBool::new(false),
             has_catalog_changed: AtomicBool::new(false),
+            may_policies_have_changed: AtomicBool::new(false),
             table_changed: Notify::new(),
             recent_heads: Mutex::default(),
             has_lost_slot: AtomicBool::new(false),

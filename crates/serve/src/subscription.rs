@@ -87,9 +87,9 @@ impl Subscription {
     }
 
     /// When the last commit up to the position was made, in microseconds since 1970, unless that has been forgotten.
-    pub async fn commit_time(&self, position: Position) -> Result<Option<i64>, Refusal> {
+    pub async fn commit_time(&self, position: Position) -> Result<Option<sv_model::CommitTime>, Refusal> {
         let commit = self.0.front.witnesses.find_commit(self.history(), position, Purpose::Compare).await?;
-        self.0.is_open().map(|()| commit.map(|commit| commit.micros))
+        self.0.is_open().map(|()| commit)
     }
 
     /// [`Subscription::witness`], if that needs no read.

@@ -1,4 +1,4 @@
-//! Gets a stream over a [`Lapse`], without showing a version of a row that existed only then.
+//! Gets a stream over a [lapse](super::term::Lapse), without showing a version of a row that existed only then.
 //!
 //! The node reads what the client missed before it answers. If no row changed twice within the lapse, the stream goes on
 //! exactly. Otherwise the client refetches, unless its first sync is still under way, since the next could be as slow.
@@ -20,7 +20,7 @@ use sv_serve::{Candidate, Chunk, Event, Operation, Refusal, Relation, Serve, Sub
 use tokio::time::Instant;
 
 use super::crossing_memory::{CrossingMemory, Reservation};
-use super::term::{Lapse, StreamId};
+use super::term::{SourceLapse, StreamId};
 
 pub const LAPSED: Refusal = Refusal::Refetch("access_lapsed");
 /// A client refetches if more of its rows than this changed within a lapse.
@@ -78,14 +78,13 @@ impl Crossings {
         &self,
         (serve, subscription): (&Serve, &Subscription),
         (stream, offset): (StreamId, Position),
-        (user, lapse): (u64, Lapse),
+        (user, lapse): (u64, &SourceLapse),
         may_leap: bool,
     ) -> Result<Crossing, Refusal> {
         let (identity, incarnation) = (subscription.identity(), subscription.incarnation());
-        serve.pass_source(identity.epoch).await?;
         let may_leap = may_leap && subscription.plan().aggregate.is_none();
         let task =
-            Task { stream, version: identity.version, incarnation, offset, from: lapse.from, may_leap };
+            Task { stream, version: identity.version, incarnation, offset, from: lapse.times.from, may_leap };
         let new = || Reading { through: offset, net: may_leap.then(Net::default), ..Reading::default() };
         let most = MOST_TABLE_BYTES + if may_leap { LEAP_FACTOR * MOST_LEAP_BYTES } else { 0 };
         let mut room = Room { memory: &self.memory, user, most, reservation: None };
@@ -113,14 +112,18 @@ impl Crossings {
 }
 
 /// Orders a refetch if the rows at a position came about within the lapse.
-pub async fn check_outside(subscription: &Subscription, at: Position, lapse: Lapse) -> Result<(), Refusal> {
-    if (lapse.from..lapse.to).contains(&seconds_at(subscription, at).await?) { Err(LAPSED) } else { Ok(()) }
+pub async fn check_outside(
+    subscription: &Subscription,
+    at: Position,
+    lapse: &SourceLapse,
+) -> Result<(), Refusal> {
+    let time = seconds_at(subscription, at, lapse).await?;
+    if (lapse.times.from..lapse.times.to).contains(&time) { Err(LAPSED) } else { Ok(()) }
 }
 
 /// When the last commit up to the position was made.
-async fn seconds_at(subscription: &Subscription, position: Position) -> Result<u32, Refusal> {
-    let micros = subscription.commit_time(position).await?.ok_or(LAPSED)?;
-    Ok((micros / 1_000_000).clamp(0, u32::MAX.into()) as u32)
+async fn seconds_at(subscription: &Subscription, at: Position, lapse: &SourceLapse) -> Result<u32, Refusal> {
+    Ok(lapse.seconds_of(subscription.commit_time(at).await?.ok_or(LAPSED)?))
 }
 
 /// The memory of one request's reading. It reserves all that it may need at once, so that none waits while holding much.
@@ -178,33 +181,34 @@ impl Reading {
         changes + self.net.as_ref().map_or(0, |net| net.bytes)
     }
 
-    fn would_leak(&self, lapse: Lapse) -> bool {
-        self.repeated_at.is_some_and(|time| time < lapse.to)
+    fn would_leak(&self, lapse: &SourceLapse) -> bool {
+        self.repeated_at.is_some_and(|time| time < lapse.times.to)
     }
 
     /// Reads to the lapse's end or to the head, unless a refetch is certain earlier. It is cancel-safe.
     async fn advance(
         &mut self,
         subscription: &Subscription,
-        lapse: Lapse,
+        lapse: &SourceLapse,
         head: Position,
         room: &mut Room<'_>,
     ) -> Result<(), Refusal> {
         let mut feed = subscription.follow(self.through);
         while self.net.is_some() || !self.would_leak(lapse) {
             if self.through >= self.begun
-                && (self.through >= head || seconds_at(subscription, self.through).await? >= lapse.to)
+                && (self.through >= head
+                    || seconds_at(subscription, self.through, lapse).await? >= lapse.times.to)
             {
                 break;
             }
             let chunk = feed.next().await?;
             for events in chunk.events.chunk_by(|a, b| a.candidate.position == b.candidate.position) {
-                let time = seconds_at(subscription, events[0].candidate.position).await?;
+                let time = seconds_at(subscription, events[0].candidate.position, lapse).await?;
                 for event in events {
                     let rows = [&event.candidate.before, &event.candidate.after].into_iter().flatten();
                     let copied = rows.filter(|_| self.net.is_some()).map(|row| row.encoded().len());
                     room.grow_to(self.bytes() + copied.sum::<usize>()).await?;
-                    self.take(subscription.plan(), event, (time >= lapse.from).then_some(time));
+                    self.take(subscription.plan(), event, (time >= lapse.times.from).then_some(time));
                 }
             }
             self.through = chunk.through.unwrap_or(self.through);

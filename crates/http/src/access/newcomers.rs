@@ -14,12 +14,12 @@ use tokio::time::Instant;
 use super::term::seconds_since_1970;
 use super::tokens::Claims;
 
-/// The issuer's clock may be this far behind the node's.
-const SKEW_SECONDS: u32 = 5;
+/// A token may be this much younger than it says. Some issuers put `iat` five minutes back, for readers whose clocks are slow.
+const BACKDATING_SECONDS: u32 = 360;
 
 /// The latest time at which the token can have been issued, in seconds since 1970 by this node's clock.
 pub fn issued_at(claims: &Claims) -> Option<u32> {
-    let claimed = claims["iat"].as_f64().map(|it| (it as u32).saturating_add(SKEW_SECONDS));
+    let claimed = claims["iat"].as_f64().map(|it| (it as u32).saturating_add(BACKDATING_SECONDS));
     claimed.into_iter().chain([claims.first_seen]).min()
 }
 

@@ -5,13 +5,14 @@
 //! each request that a proxy has let through. Between two terms lies a [`Lapse`], in which they may have been offline or
 //! shut out. [`crossing`](super::crossing) gets a stream over one.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use sv_model::LEAST_SKEW_SECONDS;
+use sv_model::{Catalog, CommitTime, Epoch, LEAST_SKEW_SECONDS};
 use sv_serve::{Handle, Refusal, Serve};
 
 /// It covers the renewal of a token that has just expired, and small differences between clocks.
@@ -98,15 +99,21 @@ pub struct Lapse {
 
 impl Lapse {
     /// The commit times that may lie in the lapse. Those are by the source's clock, and tokens are judged by this node's.
-    pub async fn by_source_clock(self, serve: &Serve) -> Result<Lapse, Refusal> {
+    /// It returns once the node has all that the source had committed.
+    pub async fn by_source_clock(self, serve: &Serve, epoch: Epoch) -> Result<SourceLapse, Refusal> {
         let asked = seconds_since_1970();
         let age = Duration::from_secs(asked.saturating_sub(self.from).into());
-        let Some(range) = serve.source_clock_range(age).await? else { return Ok(self) };
-        let [earliest, latest] = range.map(|micros| (micros / 1_000_000).clamp(0, u32::MAX.into()) as u32);
+        let range = serve.source_clock_range(age).await?;
+        let answered = seconds_since_1970();
+        serve.pass_source(epoch).await?;
         // Only the catalog has what earlier leaders saw.
-        let [behind, ahead] = serve.catalog().skews.since(self.from);
-        let behind = behind.max(seconds_since_1970().saturating_sub(earliest));
-        Ok(self.widened(behind, ahead.max(latest.saturating_sub(asked))))
+        let catalog = serve.catalog();
+        let Some(range) = range else { return Ok(SourceLapse { times: self, catalog }) };
+        let [earliest, latest] = range.map(whole_seconds);
+        let behind = catalog.skews.since(self.from)[0].max(answered.saturating_sub(earliest));
+        // A commit from before the lapse must not seem to be from after it, so every skew counts that there has ever been.
+        let ahead = catalog.skews.since(0)[1].max(latest.saturating_sub(asked));
+        Ok(SourceLapse { times: self.widened(behind, ahead), catalog })
     }
 
     /// The skews are rounded up, since a [crossing](super::crossing) keeps its progress only while the lapse begins at one time.
@@ -117,6 +124,27 @@ impl Lapse {
         });
         Lapse { from: self.from.saturating_sub(behind), to: self.to.saturating_add(ahead) }
     }
+}
+
+/// A [`Lapse`] as the source's commits are dated.
+pub struct SourceLapse {
+    pub times: Lapse,
+    catalog: Arc<Catalog>,
+}
+
+impl SourceLapse {
+    /// The time of a commit. If that cannot be trusted, the commit counts as within the lapse, unless it must have come before.
+    pub fn seconds_of(&self, commit: CommitTime) -> u32 {
+        let (own, from) = (whole_seconds(commit.micros), self.times.from);
+        match self.catalog.skews.unwatched_until(commit.position) {
+            Some(until) => own.max(until).min(from),
+            None => own,
+        }
+    }
+}
+
+fn whole_seconds(micros: i64) -> u32 {
+    (micros / 1_000_000).clamp(0, u32::MAX.into()) as u32
 }
 
 /// The latest unbroken run of tokens that each stream has shown to this node. A handle records a token only if its request

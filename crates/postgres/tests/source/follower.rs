@@ -335,7 +335,7 @@ impl Follower {
                     changes.read().try_concat().await?.into_iter().for_each(|change| self.note(change))
                 }
                 SourceEvent::CatalogEvent(catalog_event) => self.apply(catalog_event),
-                SourceEvent::Clock(_) | SourceEvent::Replicated => {}
+                SourceEvent::Clock(_) | SourceEvent::Replicated | SourceEvent::Found(_) => {}
             }
         }
         Ok(())

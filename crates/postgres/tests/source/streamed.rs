@@ -89,7 +89,7 @@ async fn events(source: &PostgresSource, catalog: &Catalog, end: Position) -> Re
     loop {
         for event in opened.events.next().await.unwrap()? {
             match event {
-                SourceEvent::Progress(_) | SourceEvent::Clock(_) => {}
+                SourceEvent::Progress(_) | SourceEvent::Clock(_) | SourceEvent::Found(_) => {}
                 SourceEvent::Replicated => seen.push("replicated".into()),
                 SourceEvent::Begin(anchor) => {
                     position = anchor.position;

@@ -37,7 +37,7 @@ async fn rows_with(engine: &Engine, claims: &Value) -> Result<Vec<u32>> {
 
 #[tokio::test]
 async fn a_new_member_is_not_sent_a_row_that_the_new_primary_has_deleted() -> Result<()> {
-    for age in [Some(0), None] {
+    for age in [Some(0), None, Some(300)] {
         let old = Postgres::start().await?;
         old.execute(TASKS).await?;
         let (new, name) = (old.standby(free_port()?, &[]).await?, Proxy::start(old.port())?);

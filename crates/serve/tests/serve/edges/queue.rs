@@ -37,3 +37,27 @@ async fn a_late_node_refuses_the_first_syncs_that_it_has_no_time_for_before_it_p
     pass_time(&world, 1).await;
     assert!(join_all((3..303).map(first_sync)).await.iter().all(|it| it.status() == 200));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_a_second_late_refuses_nobody() {
+    let (world, serve, _feeds) = followers(readers_of_project_1(1000)).await;
+    let door = Door::new(Upstream::Workers(Workers::start(serve.clone(), &http_config())), world.clone());
+    let first_sync = async |project| {
+        door.get(&format!("{}&offset=-1", url(&format!("project = {project}"))), "identity").await
+    };
+    first_sync(2).await;
+    world.commit((1..9000).map(|task| put(TASKS, task, 1, 0)));
+    let lag = || serve.delays_of(0)[0];
+    for _ in 0..50 {
+        if lag() < Duration::from_secs(1) {
+            run_slowly(&world, &serve, 1, SLICE).await;
+        }
+    }
+    assert_eq!(lag().as_secs(), 1);
+
+    // The slices are shorter from here, so that it stays about that late. One first sync in each would still take too long.
+    let requests = async { (join_all((3..303).map(first_sync)).await, lag()) };
+    let ((synced, lag), _) = tokio::join!(requests, run_slowly(&world, &serve, 250, SLICE / 10));
+    assert_eq!(synced.iter().filter(|it| it.status() != 200).count(), 0, "some were refused");
+    assert_eq!(lag.as_secs(), 1, "it was {lag:?} late when the last was answered");
+}

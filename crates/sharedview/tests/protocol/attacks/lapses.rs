@@ -91,6 +91,24 @@ async fn a_stream_resumes_after_a_lapse_unless_something_existed_only_then() {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "the lapse is revealed")]
+async fn known_issue_a_backdated_token_vouches_for_a_time_before_it_was_issued() {
+    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY]).await;
+    bearer(&world, &token(get_current_timestamp(), 3600)).get("/v1/shapes/docs?offset=-1").await;
+    let first = eventually("rows", PATIENCE, async || {
+        let issued = get_current_timestamp();
+        let page = bearer(&world, &token(issued, LIFETIME)).get("/v1/shapes/docs?offset=-1").await;
+        ensure!(page.status == 200);
+        Ok((issued, page))
+    });
+    let (issued, page) = first.await.unwrap();
+    complain_after_expiry(&world, issued).await;
+    let returned = bearer(&world, &token(issued, 3600));
+    let next = returned.get(&format!("/v1/shapes/docs?{}&live=true", page.place())).await;
+    assert_eq!(next.status, 409, "the lapse is revealed");
+}
+
 async fn next_handle(channel: &mut Channel) -> String {
     for _ in 0..5 {
         if let Value::String(handle) = &channel.frame().await["joined"][0]["handle"] {

@@ -41,6 +41,8 @@ enum Leader {
     Restarts,
     /// It runs only while the clock is right.
     MissesIt,
+    /// The clock is wrong only until the user has their first rows.
+    SawItEarlier,
 }
 
 /// A complaint comes and goes while a user has no token. The clock has the second skew when they return.
@@ -71,6 +73,9 @@ async fn return_after_a_lapse([during, after]: [i32; 2], leader: Leader) {
     };
     member(&world, 3600).get("/v1/shapes/docs?offset=-1").await;
     let place = member(&world, LIFETIME).get("/v1/shapes/docs?offset=-1").await.place();
+    if leader == Leader::SawItEarlier {
+        set_skew(0);
+    }
     sleep(Duration::from_secs(LIFETIME + 7)).await;
     if leader == Leader::MissesIt {
         world.engine.stop().await.unwrap();
@@ -83,7 +88,7 @@ async fn return_after_a_lapse([during, after]: [i32; 2], leader: Leader) {
         world.engine.stop().await.unwrap();
     }
     set_skew(after);
-    if leader != Leader::Runs {
+    if matches!(leader, Leader::Restarts | Leader::MissesIt) {
         world.engine.restart().await.unwrap();
     }
 
@@ -116,7 +121,14 @@ async fn nor_one_that_only_an_earlier_leader_saw() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the lapse is revealed")]
-async fn known_issue_a_clock_that_is_wrong_only_while_nobody_leads_reveals_a_lapse() {
-    return_after_a_lapse([30, 0], Leader::MissesIt).await;
+async fn nor_one_that_is_wrong_only_while_nobody_leads() {
+    tokio::join!(
+        return_after_a_lapse([3600, 0], Leader::MissesIt),
+        return_after_a_lapse([-3600, 0], Leader::MissesIt)
+    );
+}
+
+#[tokio::test]
+async fn nor_one_that_was_ahead_before_the_lapse() {
+    return_after_a_lapse([3600, 0], Leader::SawItEarlier).await;
 }

@@ -143,24 +143,70 @@ async fn a_shape_with_no_hashes_is_refused_once_a_synced_table_gains_row_level_s
     comes_to_refuse(&engine, "mine").await
 }
 
+/// The engine's role may make no event triggers.
+async fn serve_without_triggers(postgres: &Postgres) -> Result<(NamedTempFile, Engine)> {
+    let url = postgres.create_role("owner").await?;
+    let owning = ["DATABASE postgres", "TABLE mine", "TABLE teams", "TABLE kept"]
+        .map(|it| format!("ALTER {it} OWNER TO owner"));
+    postgres.execute(&format!("ALTER ROLE owner REPLICATION BYPASSRLS; {}", owning.join(";"))).await?;
+    let (file, flags) = file_of(&import(postgres))?;
+    let engine = Engine::start_with(flags.flag("--database-url", url)).await?;
+    assert_eq!(first_rows(&engine).await?, [1, 2]);
+    Ok((file, engine))
+}
+
+/// Commits the change with a write, and requires an open stream to end without that.
+async fn ends_stream(postgres: &Postgres, engine: &Engine, change: &str) -> Result<()> {
+    let first = eventually("rows", PATIENCE, async || {
+        let page = user(engine).get("/v1/shapes/mine?offset=-1").await;
+        ensure!(page.status == 200);
+        Ok(page)
+    })
+    .await?;
+    let mut events = user(engine).events("/v1/shapes/mine?", &first).await;
+    postgres.execute(&format!("{change}; UPDATE mine SET team = 3 - team")).await?;
+    assert_eq!(events.rest().await, [0; 0], "{change}");
+    comes_to_refuse(engine, "mine").await
+}
+
 #[tokio::test]
-#[should_panic(expected = "rows that the policy hides")]
-async fn known_issue_without_event_triggers_a_stream_outlasts_its_policy() {
-    let missed = async {
+async fn without_event_triggers_no_stream_outlasts_its_policy_either() -> Result<()> {
+    let restricting = "CREATE POLICY narrow ON mine AS RESTRICTIVE USING (id = 1)";
+    let cases = [(TIGHTENING, true), (&redefine(1), true), (restricting, true), (restricting, false)];
+    for (change, has_notices) in cases {
         let postgres = database().await?;
-        let url = postgres.create_role("owner").await?;
-        let owning =
-            ["DATABASE postgres", "TABLE mine", "TABLE teams"].map(|it| format!("ALTER {it} OWNER TO owner"));
-        postgres.execute(&format!("ALTER ROLE owner REPLICATION; {}", owning.join(";"))).await?;
+        if !has_notices {
+            postgres.execute("REVOKE ALL ON FUNCTION lo_create FROM PUBLIC").await?;
+        }
+        let (_file, engine) = serve_without_triggers(&postgres).await?;
+        ends_stream(&postgres, &engine, change).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn without_event_triggers_no_first_sync_follows_a_change_of_policy() -> Result<()> {
+    let postgres = database().await?;
+    let (_file, engine) = serve_without_triggers(&postgres).await?;
+    postgres.execute(TIGHTENING).await?;
+    assert_eq!(user(&engine).get("/v1/shapes/mine?offset=-1").await.status, 503);
+    comes_to_refuse(&engine, "mine").await?;
+    postgres
+        .execute("ALTER POLICY reading ON mine USING (is_open(id) AND team IN (SELECT id FROM teams))")
+        .await?;
+    serves(&engine, &[1, 2]).await
+}
+
+#[tokio::test]
+async fn forcing_row_level_security_ends_streams_at_its_commit() -> Result<()> {
+    for polls in [false, true] {
+        let postgres = database().await?;
         let (_file, flags) = file_of(&import(&postgres))?;
-        let engine = Engine::start_with(flags.flag("--database-url", url)).await?;
-        first_rows(&engine).await?;
-        let first = user(&engine).get("/v1/shapes/mine?offset=-1").await;
-        let mut events = user(&engine).events("/v1/shapes/mine?", &first).await;
-        postgres.execute(&format!("{TIGHTENING}; UPDATE mine SET team = 3 - team")).await?;
-        anyhow::Ok(events.rest().await)
-    };
-    assert_eq!(missed.await.unwrap(), [0; 0], "the stream has rows that the policy hides");
+        let flags = if polls { flags.switch("--poll-catalog") } else { flags };
+        let engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+        ends_stream(&postgres, &engine, "ALTER TABLE mine FORCE ROW LEVEL SECURITY").await?;
+    }
+    Ok(())
 }
 
 #[tokio::test]
