@@ -4,13 +4,15 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use anyhow::ensure;
 use jsonwebtoken::get_current_timestamp;
 use serde_json::json;
-use sv_testbed::{Postgres, PostgresOptions, Scratch};
+use sv_testbed::{Postgres, PostgresOptions, Scratch, eventually};
 use tokio::time::sleep;
 
 use super::{KEY, SECRET, bearer, signed};
 use crate::World;
+use crate::client::PATIENCE;
 
 const SHAPES: &str = "shapes.docs = { table = 'docs', where = 'org = $1', params = [{ claim = 'org' }] }";
 const DOCS: &str = "CREATE TABLE docs (id int PRIMARY KEY, body text, org text DEFAULT 'acme');
@@ -72,7 +74,12 @@ async fn return_after_a_lapse([during, after]: [i32; 2], leader: Leader) {
         bearer(world, &signed(KEY.as_bytes(), json!({ "org": "acme", "iat": now, "exp": now + lifetime })))
     };
     member(&world, 3600).get("/v1/shapes/docs?offset=-1").await;
-    let place = member(&world, LIFETIME).get("/v1/shapes/docs?offset=-1").await.place();
+    let first = eventually("rows", PATIENCE, async || {
+        let page = member(&world, LIFETIME).get("/v1/shapes/docs?offset=-1").await;
+        ensure!(page.status == 200, "{page:?}");
+        Ok(page.place())
+    });
+    let place = first.await.unwrap();
     if leader == Leader::SawItEarlier {
         set_skew(0);
     }
@@ -92,7 +99,12 @@ async fn return_after_a_lapse([during, after]: [i32; 2], leader: Leader) {
         world.engine.restart().await.unwrap();
     }
 
-    let refused = member(&world, 3600).get(&format!("/v1/shapes/docs?{place}")).await;
+    let answer = eventually("an answer", PATIENCE, async || {
+        let page = member(&world, 3600).get(&format!("/v1/shapes/docs?{place}")).await;
+        ensure!(page.status != 503, "{page:?}");
+        Ok(page)
+    });
+    let refused = answer.await.unwrap();
     assert!(!refused.text().contains("complaint"), "the lapse is revealed");
     assert_eq!(refused.header("sharedview-refetch-reason"), "access_lapsed", "{refused:?}");
 }
