@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 const ON_TIME: Duration = Duration::from_secs(1);
 const LATE: Duration = Duration::from_secs(5);
+/// An edge's clients find their subscriptions live on the same serve nodes, so they need not wait as long to be moved.
+const LATE_EDGE: Duration = Duration::from_secs(2);
 const ROUND: Duration = Duration::from_millis(500);
 /// A node that is starved of CPU takes seconds to hear an answer, and gives up a share for each round that it has missed.
 const MOST_SHARES_AT_ONCE: u32 = 8;
@@ -61,11 +63,20 @@ pub struct Punctuality {
     /// How far the node is behind the leading ingester.
     pub lag: Duration,
     pub is_healthy: bool,
+    /// Whether its workers, or an edge's serve nodes, have time for more clients. An empty edge is on time whatever they are.
+    pub has_room: bool,
+    /// How many clients it has, if it is an edge.
+    pub edge_clients: usize,
     /// When a client last asked it for a query.
     pub last_arrival: Option<Instant>,
 }
 
 impl Punctuality {
+    /// An edge that has few clients is not late for their number.
+    fn is_late(&self) -> bool {
+        self.lag > if self.edge_clients > FEW { LATE_EDGE } else { LATE }
+    }
+
     /// The node as judged by how long most of its clients have waited, if it has enough to go by. One that has not shows
     /// nothing by being on time, and so offers nothing. One that is late itself is giving up clients already.
     pub fn of_clients(self, wait: Option<Duration>) -> Punctuality {
@@ -204,8 +215,8 @@ impl Relief {
             let (mut began, mut refusals, mut counts) = (None, 0, Vec::new());
             while refusals < MOST_REFUSALS && began.is_none_or(|it: Instant| it.elapsed() < EVENING_TIME) {
                 sleep(ROUND / 5).await;
-                let Punctuality { lag, is_healthy, .. } = own();
-                if !is_healthy || lag >= ON_TIME || self.is_leaving() {
+                let Punctuality { lag, is_healthy, has_room, .. } = own();
+                if !is_healthy || !has_room || lag >= ON_TIME || self.is_leaving() {
                     continue;
                 }
                 began.get_or_insert_with(Instant::now);
@@ -226,18 +237,24 @@ impl Relief {
         tokio::join!(biased; offers.offer(&mut gives), take).0
     }
 
-    pub async fn run(&self, offers: &dyn Offers, own: impl Fn() -> Punctuality) -> Infallible {
+    pub async fn run(&self, offers: &dyn Offers, own: impl Fn() -> Punctuality + Sync) -> Infallible {
         let own = || match self.is_leaving() {
-            true => Punctuality { lag: 2 * LATE, is_healthy: false, last_arrival: None },
+            true => Punctuality {
+                lag: 2 * LATE,
+                is_healthy: false,
+                has_room: false,
+                edge_clients: 0,
+                last_arrival: None,
+            },
             false => own(),
         };
         let consents = Mutex::new(Consents::default());
         let can_help = || {
-            let (Punctuality { lag, is_healthy, last_arrival }, mut consents) = (own(), consents.lock());
+            let (Punctuality { lag, is_healthy, last_arrival, .. }, mut consents) = (own(), consents.lock());
             consents.note(last_arrival);
             is_healthy && lag < ON_TIME && !consents.is_out_of_reach()
         };
-        let mut agrees = |_| consents.lock().answer();
+        let mut agrees = |_| if own().has_room { consents.lock().answer() } else { Consent::Withheld };
         loop {
             let stays_able = async {
                 while can_help() {
@@ -255,14 +272,14 @@ impl Relief {
     }
 
     async fn while_late(&self, offers: &dyn Offers, own: &impl Fn() -> Punctuality) {
-        let (mut since, mut lag) = (Instant::now(), own().lag);
-        while lag > LATE {
+        let (mut since, mut now) = (Instant::now(), own());
+        while now.is_late() {
             sleep(ROUND).await;
             let answer = timeout(ANSWER_TIMEOUT, offers.ask(0)).await.ok().flatten();
-            let (before, elapsed) = (std::mem::replace(&mut lag, own().lag), since.elapsed());
+            let (before, elapsed) = (std::mem::replace(&mut now, own()).lag, since.elapsed());
             since = Instant::now();
             // A node that is quickly catching up, as after a pause, will soon serve its clients better than a move would.
-            let is_stuck = lag > LATE && lag + elapsed / 2 > before;
+            let is_stuck = now.is_late() && now.lag + elapsed / 2 > before;
             let rounds = (elapsed.div_duration_f32(ROUND) as u32).clamp(1, MOST_SHARES_AT_ONCE);
             let mut decision = self.0.lock();
             decision.is_outdone = answer.is_some();

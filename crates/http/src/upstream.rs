@@ -42,6 +42,14 @@ impl Upstream {
         }
     }
 
+    /// Whether there is time for clients that another node is still serving.
+    pub fn takes_moves(&self) -> bool {
+        match self {
+            Upstream::Workers(workers) => workers.serve().takes_moves(),
+            Upstream::Edge(edge) => edge.takes_moves(),
+        }
+    }
+
     /// Whether a client has asked for a query since the last call.
     pub fn take_arrival(&self) -> bool {
         match self {

@@ -143,7 +143,7 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
         (Some(Order::Open(start)), ticket) => {
             line.probe().watch(Box::pin(take_turn(&serve, (start, ticket), &line))).await
         }
-        _ => None,
+        (_, ticket) => ticket,
     };
     drop(standby);
     let admission = |serve, consent| {
@@ -153,7 +153,7 @@ async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Order
     let last = match first {
         Some(Order::Answer(question)) => {
             let memory = (admission(serve, question.settings.consent), shared.shapes.clone());
-            line.probe().watch(Box::pin(answer(memory, question, &line, orders))).await
+            line.probe().watch(Box::pin(answer(memory, (question, ticket), &line, orders))).await
         }
         Some(Order::Open(start)) => {
             let admission = admission(serve.for_channel(), start.consent);

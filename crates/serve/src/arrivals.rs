@@ -7,6 +7,8 @@
 //! The [needs](Need) share that time, and within each the work that has begun goes first. Whoever is dropped leaves the
 //! queue, so a client that has gone costs nothing more. See `journal/one-queue.md`.
 
+mod pace;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -23,14 +25,14 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
-use crate::lag::PROMISED_DELAY;
+use self::pace::Pace;
+use crate::lag::{EASY_LAG, PROMISED_DELAY};
 use crate::ledger::{self, Note};
 
-/// Arrivals get this much of each thread's round, or one part in this many of a longer one.
+/// Arrivals get this much of each thread's round, or one part in this many of a longer one. From [`EASY_LAG`] on they get
+/// less, and at [`PROMISED_DELAY`] only one step in a round.
 const SLICE: Duration = Duration::from_millis(1);
 const SHARE: u32 = 4;
-/// From this lag on they get less, and at [`PROMISED_DELAY`] only one step in a round.
-const EASY_LAG: Duration = Duration::from_millis(500);
 /// No step counts as shorter, which bounds a round where time stands still. None counts as longer, as in a pause.
 const STEP_TIMES: [Duration; 2] = [Duration::from_micros(8), Duration::from_millis(100)];
 /// So many queries of each need may be under way on a thread. That bounds what they have left to the engine and the store,
@@ -53,8 +55,12 @@ pub enum Need {
     Resume,
     /// The first rows of a query, or an answer to its handshake.
     Opening,
-    /// Nothing. It is moved, or stood by for, when there is time.
+    /// Nothing, as far as is known, though its node has been lost.
     Nothing,
+    /// Its node is stopping, or is late with a change. This need and the next can wait, and have a [pace].
+    Relief,
+    /// Nothing, since its node is serving it. It is moved, or stood by for, when there is time.
+    Balance,
 }
 
 impl Need {
@@ -62,23 +68,23 @@ impl Need {
     fn stride(self) -> u64 {
         match self {
             Need::Takeover | Need::Resume => 1,
-            Need::Opening => 3,
-            Need::Nothing => 16,
+            Need::Opening | Need::Relief => 3,
+            Need::Nothing | Need::Balance => 16,
         }
     }
 
     /// How many places each query takes. A new one also holds memory for its page.
     fn places(self) -> usize {
         match self {
-            Need::Takeover | Need::Resume => 1,
+            Need::Takeover | Need::Resume | Need::Relief => 1,
             Need::Opening => 8,
-            Need::Nothing => 4,
+            Need::Nothing | Need::Balance => 4,
         }
     }
 }
 
 /// Each need has a queue. This one more is for the steps of work that has lasted.
-const LASTING: usize = Need::Nothing as usize + 1;
+const LASTING: usize = Need::Balance as usize + 1;
 
 #[derive(Clone)]
 pub struct Arrivals(Arc<Inner>);
@@ -104,6 +110,7 @@ struct State {
     step_times: [Duration; LASTING],
     spent: Duration,
     has_rounds: bool,
+    pace: Pace,
     /// How many pieces of work have begun since the last tick, and the recent mean of that.
     begun_in_tick: usize,
     begun_per_tick: f64,
@@ -118,6 +125,8 @@ struct Queue {
     under_way: BTreeMap<u64, (Instant, usize)>,
     places: usize,
     places_taken: usize,
+    /// How many more places it may give out in this tick, if that is limited.
+    allowance: Option<usize>,
     due: u64,
     served: u64,
 }
@@ -139,6 +148,7 @@ impl Arrivals {
         let mut state =
             State { threads: threads as u32, step_times: [STEP_TIMES[0]; LASTING], ..State::default() };
         state.queues.iter_mut().for_each(|queue| queue.places = places);
+        state.pace = Pace::new(places);
         let inner = Inner { state: Mutex::new(state), has_changed: Notify::new(), expected: Arc::default() };
         Arrivals(Arc::new(inner))
     }
@@ -172,6 +182,17 @@ impl Arrivals {
         state.lag = lag;
         state.begun_per_tick +=
             (std::mem::take(&mut state.begun_in_tick) as f64 - state.begun_per_tick) / 10.0;
+    }
+
+    /// Call it at each tick too, with whether the worker or the stores are late for any reason.
+    pub(crate) fn set_pace(&self, is_late: bool) {
+        let is_late = is_late || self.backlog() > EASY_LAG;
+        let State { pace, queues, .. } = &mut *self.0.state.lock();
+        pace.tick(is_late, &mut queues[Need::Relief as usize..LASTING]);
+    }
+
+    pub(crate) fn takes_moves(&self) -> bool {
+        self.0.state.lock().pace.is_open()
     }
 
     /// How long it would take to begin on all who are waiting, at the recent pace. That is no longer than the oldest has waited.
@@ -355,7 +376,8 @@ impl State {
         self.time_left =
             self.time_left.min(0) + self.step_times.into_iter().fold(budget, Duration::max).as_nanos() as i64;
         let now = Instant::now();
-        self.queues.iter_mut().for_each(|queue| queue.take_back_places(now, BRIEF + self.lag));
+        let full = self.queues[..Need::Relief as usize].iter_mut().filter(|queue| !queue.has_places());
+        full.for_each(|queue| queue.take_back_places(now, BRIEF + self.lag));
         let mut woken = Vec::new();
         while self.time_left > 0
             && let Some(index) = self.next_queue()
@@ -388,6 +410,7 @@ impl State {
             let (queue, places) = (&mut self.queues[need as usize], steps * need.places());
             queue.under_way.insert(number, (now, places));
             queue.places_taken += places;
+            queue.allowance = queue.allowance.map(|it| it.saturating_sub(places));
             self.begun_in_tick += 1;
         }
     }
@@ -399,14 +422,12 @@ impl Queue {
     }
 
     fn has_places(&self) -> bool {
-        self.places_taken < self.places
+        self.places_taken < self.places && self.allowance != Some(0)
     }
 
     fn take_back_places(&mut self, now: Instant, age: Duration) {
-        if !self.has_places() {
-            let lasting = self.under_way.extract_if(.., |_, (began, _)| now - *began > age);
-            self.places_taken -= lasting.map(|(_, (_, places))| places).sum::<usize>();
-        }
+        let lasting = self.under_way.extract_if(.., |_, (began, _)| now - *began > age);
+        self.places_taken -= lasting.map(|(_, (_, places))| places).sum::<usize>();
     }
 
     /// A takeover's clients are all connected and will all be served, so the one whose change is oldest goes first.
@@ -414,7 +435,7 @@ impl Queue {
         self.served += 1;
         let oldest = self.waiting.values().next().expect("somebody is waiting");
         let is_in_order =
-            matches!(oldest.need, Need::Takeover | Need::Nothing) || now - oldest.since < PATIENCE;
+            !matches!(oldest.need, Need::Resume | Need::Opening) || now - oldest.since < PATIENCE;
         let is_overdue = oldest.need == Need::Resume && now - oldest.since > OVERDUE;
         let takes_oldest =
             is_in_order || self.served.is_multiple_of(if is_overdue { 2 } else { OLDEST_EVERY });

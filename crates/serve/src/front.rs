@@ -144,6 +144,7 @@ impl Front {
 
     pub fn tick(&self, lag: &Lag) {
         self.arrivals.tick(lag.of_node());
+        self.arrivals.set_pace(lag.is_uneasy() || self.health_for_channels().is_err());
         self.lenses.forget_copies();
         self.at_ticks[1].set(self.at_ticks[0].get());
         self.at_ticks[0].set(self.frontier());

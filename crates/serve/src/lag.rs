@@ -15,6 +15,8 @@ use tokio::time::Instant;
 pub const PROMISED_DELAY: Duration = Duration::from_secs(2);
 /// A node that is this far behind is overloaded, and a subscription is stalled.
 const LIMIT: Duration = Duration::from_secs(5);
+/// A node that is this far behind takes on clients more slowly, and none that can stay where they are.
+pub(crate) const EASY_LAG: Duration = Duration::from_millis(500);
 /// A node that is this far behind puts live changes before all other work.
 const LATE: Duration = Duration::from_secs(1);
 /// So few late subscriptions are cheap to catch up, even if they are all that the node has.
@@ -56,6 +58,8 @@ pub struct Lag {
     behind_frontier: usize,
     /// For how long the engine has had work at every tick.
     pub(crate) busy_for: Duration,
+    /// Whether more than a few clients have been waiting for a page of catch-up for [`EASY_LAG`].
+    has_slow_catch_ups: bool,
     pub stall: Option<Stall>,
 }
 
@@ -89,6 +93,11 @@ impl Lag {
     /// Whether the node as a whole is late, through its own load or the store's.
     pub(crate) fn is_general(&self) -> bool {
         self.of_many().max(self.of_node()) > LATE
+    }
+
+    /// Whether the node or the stores are beginning to be late, so that more clients would be unwelcome.
+    pub(crate) fn is_uneasy(&self) -> bool {
+        self.of_many().max(self.of_node()).max(self.log) > EASY_LAG || self.has_slow_catch_ups
     }
 
     /// How far the latest hundredth of the subscriptions are behind what the engine has taken in.
@@ -130,6 +139,7 @@ impl Lag {
             sample: sample.into(),
             behind_frontier: self.behind_frontier + other.behind_frontier,
             busy_for: self.busy_for.max(other.busy_for),
+            has_slow_catch_ups: self.has_slow_catch_ups || other.has_slow_catch_ups,
             stall,
         }
     }
@@ -149,7 +159,7 @@ pub(crate) trait Subscriptions {
     fn least_live_position(&self) -> Position;
     fn has_fallen_behind(&self, id: SubscriptionId) -> bool;
     /// Those with a request for a page of catch-up that is older than `age`.
-    fn waiting_for_catch_up(&self, age: Duration) -> Vec<SubscriptionId>;
+    fn waiting_for_catch_up(&self, age: Duration) -> impl Iterator<Item = SubscriptionId>;
     /// The table whose rows the subscription gives, if it has a client.
     fn table_in_use(&self, id: SubscriptionId) -> Option<&TableName>;
 }
@@ -195,7 +205,7 @@ impl LagMeter {
         self.hear(newest.max(frontier), due);
         self.busy_since = is_busy.then(|| self.busy_since.unwrap_or(due));
         if self.ticks_left == 0 {
-            (self.sweep, self.catching_up) = (all.ids(), all.waiting_for_catch_up(LIMIT));
+            (self.sweep, self.catching_up) = (all.ids(), all.waiting_for_catch_up(LIMIT).collect());
             self.catching_up.sort_unstable();
             self.stalls = [None, self.stalls[0].take()];
         }
@@ -226,6 +236,7 @@ impl LagMeter {
             sample: sample.into(),
             behind_frontier,
             busy_for: self.busy_since.map_or(Duration::ZERO, |since| now - since),
+            has_slow_catch_ups: all.waiting_for_catch_up(EASY_LAG).nth(FEW).is_some(),
             stall: self.stalls.iter().flatten().max_by_key(|stall| stall.subscriptions).cloned(),
         }
     }

@@ -170,6 +170,11 @@ impl Serve {
         (100.0 * self.workers.load()) as u8
     }
 
+    /// Whether most of the node's workers have time for clients that another node is still serving.
+    pub fn takes_moves(&self) -> bool {
+        2 * self.fronts().filter(|front| front.arrivals.takes_moves()).count() > self.fronts().count()
+    }
+
     /// How long the clients that are in the queue will have to wait, on the worst of the node's workers.
     pub fn queue_time(&self) -> std::time::Duration {
         self.fronts().map(|front| front.arrivals.backlog()).max().unwrap_or_default()

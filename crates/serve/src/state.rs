@@ -343,9 +343,9 @@ impl State {
         }
     }
 
-    /// Checks the next share of the subscriptions, and ends those that have had no client for `linger`.
-    pub fn end_idle_subscriptions(&mut self, linger: Duration) {
-        self.tails.take_idle(linger).into_iter().for_each(|id| self.step(Input::Unsubscribe(id)));
+    /// Checks the next share of the subscriptions, or all, and ends those that have had no client for `linger`.
+    pub fn end_idle_subscriptions(&mut self, linger: Duration, checks_all: bool) {
+        self.tails.take_idle(linger, checks_all).into_iter().for_each(|id| self.step(Input::Unsubscribe(id)));
     }
 }
 
@@ -371,9 +371,10 @@ impl lag::Subscriptions for State {
         self.subscriptions.get(id).is_some_and(|it| it.has_fallen_behind)
     }
 
-    fn waiting_for_catch_up(&self, age: Duration) -> Vec<SubscriptionId> {
-        let is_old = |asker: &Asker| matches!(asker, Asker::CatchUp(.., asked) if asked.elapsed() >= age);
-        self.requests.values().filter(|(_, asker)| is_old(asker)).map(|(shared, _)| shared.id).collect()
+    fn waiting_for_catch_up(&self, age: Duration) -> impl Iterator<Item = SubscriptionId> {
+        let now = Instant::now();
+        let is_old = move |asker: &Asker| matches!(asker, Asker::CatchUp(.., asked) if now - *asked >= age);
+        self.requests.values().filter(move |(_, asker)| is_old(asker)).map(|(shared, _)| shared.id)
     }
 
     fn table_in_use(&self, id: SubscriptionId) -> Option<&TableName> {

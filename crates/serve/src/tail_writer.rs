@@ -275,11 +275,11 @@ impl TailWriter {
 
     /// Checks a tick's share of the subscriptions, and returns those that have had no client for `linger`. The caller
     /// must end them.
-    pub fn take_idle(&mut self, linger: Duration) -> Vec<SubscriptionId> {
+    pub fn take_idle(&mut self, linger: Duration, checks_all: bool) -> Vec<SubscriptionId> {
         let (now, mut idle) = (Instant::now(), Vec::new());
         let ticks =
             (linger.div_duration_f64(3 * TICK) as usize).clamp(TICKS_PER_SWEEP[0], TICKS_PER_SWEEP[1]);
-        for _ in 0..self.to_check.len().div_ceil(ticks) {
+        for _ in 0..self.to_check.len().div_ceil(if checks_all { 1 } else { ticks }) {
             let id = self.to_check.pop_front().expect("the share is no more than all");
             let Some(Entry { shared, idle_since, .. }) = self.subscriptions.get_mut(id) else { continue };
             if shared.was_used.swap(false, Relaxed) || shared.clients.load(Relaxed) > 0 {

@@ -17,6 +17,8 @@ use crate::state::State;
 
 /// Edges move clients off a late node, which helps it only once their subscriptions have gone too.
 const LINGER_WHILE_LATE: Duration = Duration::from_secs(2);
+/// A node that hears the log again, and takes this long to catch up, has missed much.
+const BACKLOG: Duration = Duration::from_millis(200);
 /// Arrangements are renewed this many times within the store's retention.
 const RENEWALS: u32 = 8;
 const RENEWAL_RETRY: Duration = Duration::from_secs(5);
@@ -49,12 +51,14 @@ impl Upkeep {
         }
         // A node that is nearly full cannot afford to wait for clients who may come back.
         let is_nearly_full = statistics.is_nearly_full || node.config.account.is_nearly_full();
-        let linger = match (is_nearly_full, lag.is_general()) {
+        // Nor can one that has been cut off. Each subscription would read its moves from the stores' history, for nobody.
+        let is_returning = lag.log >= BACKLOG && node.health_for_channels().is_err();
+        let linger = match (is_nearly_full || is_returning, lag.is_general()) {
             (true, _) => Duration::ZERO,
             (false, true) => node.config.linger.min(LINGER_WHILE_LATE),
             (false, false) => node.config.linger,
         };
-        state.end_idle_subscriptions(linger);
+        state.end_idle_subscriptions(linger, is_returning);
         state.end_late_scans();
         state.end_excess(lag);
         node.has_ended_scans.store(state.has_ended_scans(), Relaxed);

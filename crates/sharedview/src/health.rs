@@ -319,7 +319,13 @@ impl HealthCheck {
             // Edges go by the node's load. To fail its check for a queue would move even the clients that are on time.
             let queued = upstream.serve().filter(|_| upstream.conversations() > 0).map(Serve::queue_time);
             let lag = lag.max(queued.unwrap_or_default());
-            Punctuality { lag, is_healthy: self.verdict().is_ok(), last_arrival: *last_arrival.lock() }
+            Punctuality {
+                lag,
+                is_healthy: self.verdict().is_ok(),
+                has_room: upstream.takes_moves(),
+                edge_clients: upstream.edge().map_or(0, Edge::conversations),
+                last_arrival: *last_arrival.lock(),
+            }
         };
         let of_clients = || {
             // Those who wait for a locked table would wait as long on any node.

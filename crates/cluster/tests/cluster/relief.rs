@@ -58,6 +58,8 @@ async fn outcome_after(
                 .run(&*board, || Punctuality {
                     lag: lag(began.elapsed()),
                     is_healthy,
+                    has_room: true,
+                    edge_clients: 0,
                     last_arrival: gets_clients(began.elapsed()).then(Instant::now),
                 })
                 .await
@@ -116,10 +118,7 @@ async fn known_issue_edges_that_all_keep_slipping_give_up_some_clients() {
 async fn clients_that_wait_move_only_to_a_node_that_has_many_on_time() {
     for (others_wait, expected) in [(None, (0, false)), (Some(Duration::ZERO), (19, true))] {
         let (board, [waiting, other]) = (Board::default(), <[Relief; 2]>::default());
-        let node = |wait| {
-            Punctuality { lag: Duration::ZERO, is_healthy: true, last_arrival: Some(Instant::now()) }
-                .of_clients(wait)
-        };
+        let node = |wait| on_time().of_clients(wait);
         tokio::select! {
             _ = waiting.run(&board, || node(Some(6 * SECOND))) => {}
             _ = other.run(&board, || node(others_wait)) => {}
@@ -130,7 +129,27 @@ async fn clients_that_wait_move_only_to_a_node_that_has_many_on_time() {
 }
 
 fn on_time() -> Punctuality {
-    Punctuality { lag: Duration::ZERO, is_healthy: true, last_arrival: Some(Instant::now()) }
+    Punctuality {
+        lag: Duration::ZERO,
+        is_healthy: true,
+        has_room: true,
+        edge_clients: 0,
+        last_arrival: Some(Instant::now()),
+    }
+}
+
+/// An edge that has just come back has no clients, and so is on time.
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_is_3_s_late_gives_clients_to_one_that_is_on_time_unless_their_serve_nodes_are_late() {
+    for (has_room, expected) in [(false, 0), (true, 19)] {
+        let (board, [late, empty]) = (Board::default(), <[Relief; 2]>::default());
+        tokio::select! {
+            _ = late.run(&board, || Punctuality { lag: 3 * SECOND, edge_clients: 1000, ..on_time() }) => {}
+            _ = empty.run(&board, || Punctuality { has_room, ..on_time() }) => {}
+            () = sleep(10 * SECOND + SECOND / 4) => {}
+        }
+        assert_eq!(late.take_shares_due(), expected);
+    }
 }
 
 /// The clients of an old node and of a new one after a minute, and how many were disconnected. The load balancer sends the

@@ -38,14 +38,17 @@ const QUEUE_TIME: Duration = Duration::from_secs(5);
 /// Returns how the response has ended.
 pub async fn answer(
     (admission, memory): (Arc<Admission>, Arc<ShapesMemory>),
-    question: Box<Question>,
+    (question, ticket): (Box<Question>, Option<Box<Ticket>>),
     line: &Line,
     mut orders: Orders,
 ) -> Signal {
     let drain = Drain::default();
+    // A stream that has moved here keeps its place until it has begun. A poll may have nothing to wait for but a change.
+    let ticket = ticket.filter(|_| question.continuation.mode == Mode::Events);
     let write = async {
         let shapes = Shapes::new((admission, memory), &question, line.clone(), drain.clone());
         let (response, _grant) = Box::pin(respond(shapes, question)).await;
+        drop(ticket);
         send(response, line).await
     };
     let obey = async {

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use super::conversation::{Conversation, Heard, Link, Role};
 use super::edge::Edge;
 use super::messages::Mark;
-use super::orders::{Offer, Order};
+use super::orders::{Cause, Offer, Order};
 use crate::transport::outlet::Outlet;
 use crate::upstream::Upstream;
 
@@ -144,7 +144,7 @@ impl Call {
     pub fn offer(&mut self, queries: usize, is_idle: bool) {
         let stuck_at =
             Some(if is_idle { self.mark().position.max(self.delivered) } else { Position::default() });
-        self.send(Order::Offer(Some(Offer { queries, stuck_at })));
+        self.send(Order::Offer(Some(Offer { queries, cause: Cause::Loss, stuck_at })));
         self.is_offered = true;
     }
 

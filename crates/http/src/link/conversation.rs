@@ -20,7 +20,7 @@ use sv_ports::NodeId;
 use tokio::time::Instant;
 
 use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Standing, Write};
-use super::orders::{Offer, Order, Up};
+use super::orders::{Cause, Offer, Order, Up};
 use crate::transport::outlet::Outlet;
 
 pub struct Link {
@@ -243,11 +243,11 @@ impl Inbox {
     }
 
     /// Has a standby take over once its worker has room, or no longer. `stuck_at` is that of an [`Offer`].
-    pub fn offer(&self, is_wanted: bool, stuck_at: Option<Position>) {
+    pub fn offer(&self, cause: Option<Cause>, stuck_at: Option<Position>) {
         let Role::Standby { queries, offer, .. } = &mut self.state.lock().role else { return };
-        let new = is_wanted.then_some(Offer { queries: *queries, stuck_at });
+        let new = cause.map(|cause| Offer { queries: *queries, cause, stuck_at });
         // Each would send it to the back of the queue.
-        let urgency = |it: &Option<Offer>| it.map(|offer| offer.stuck_at.is_some());
+        let urgency = |it: &Option<Offer>| it.map(|offer| (offer.cause, offer.stuck_at.is_some()));
         if urgency(offer) != urgency(&new) {
             *offer = new;
             (self.link.send)(Up::Order(self.id, Order::Offer(new)));

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::{mpsc, oneshot};
+use futures::future::poll_immediate;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -24,7 +26,8 @@ use super::conversation::{Heard, Link};
 use super::delivery::deliver;
 use super::line::Turn;
 use super::messages::Edition;
-use super::placement::{Placement, ServeNode, TICK};
+use super::placement::{Placement, TICK};
+use super::serve_node::ServeNode;
 
 const NO_NODE: Refusal = Refusal::Unavailable("no serve node is available");
 /// How long a client waits for a node, or for the log to reach one.
@@ -137,10 +140,17 @@ impl Edge {
         let link = Link::new(node, move |up| _ = sending.unbounded_send(up));
         let new = ServeNode::new(link.clone(), report, self.relays.is_near(node));
         self.placement.lock().nodes.insert(node, new);
-        self.take_news(node, News { edition, ..News::default() });
+        self.take_news(node, News { edition, ..News::default() }, false);
         let turns = stream::unfold(messages, |mut messages| async {
-            let turn = messages.next().await.map(|(news, turn)| {
-                self.take_news(node, news);
+            let (next, was_waiting) = {
+                let mut next = pin!(messages.next());
+                match poll_immediate(&mut next).await {
+                    Some(next) => (next, true),
+                    None => (next.await, false),
+                }
+            };
+            let turn = next.map(|(news, turn)| {
+                self.take_news(node, news, was_waiting);
                 turn
             });
             Some((turn, messages))
@@ -158,10 +168,11 @@ impl Edge {
         link.close();
     }
 
-    fn take_news(&self, node: NodeId, News { report, edition, reached }: News) {
+    fn take_news(&self, node: NodeId, News { report, edition, reached }: News, was_waiting: bool) {
         let mut placement = self.placement.lock();
         let sender = placement.nodes.get_mut(&node).expect("its link is open");
-        (sender.heard, sender.reached) = (Instant::now(), reached);
+        sender.note_message(was_waiting);
+        sender.reached = reached;
         report.into_iter().for_each(|report| sender.take_report(report));
         if report.is_none() && edition.is_none() {
             return;
@@ -184,8 +195,7 @@ impl Edge {
 
     /// The link for a hash. It waits while no node can take a client.
     pub(super) async fn link_for(&self, hash: u64) -> Result<Arc<Link>, Refusal> {
-        let choose =
-            |it: &Placement| Some(it.next_for(hash, None).filter(|_| it.takes_channels())?.link.clone());
+        let choose = |it: &Placement| Some(it.next_for(hash).filter(|_| it.takes_channels())?.link.clone());
         self.wait_for(choose).await.ok_or(NO_NODE)
     }
 
@@ -210,6 +220,10 @@ impl Edge {
 
     pub fn takes_channels(&self) -> bool {
         self.placement.lock().takes_channels()
+    }
+
+    pub fn takes_moves(&self) -> bool {
+        self.placement.lock().takes_moves()
     }
 
     pub fn supply(&self) -> super::placement::Supply {

@@ -141,6 +141,8 @@ pub struct Report {
     pub hears_log: bool,
     /// Whether it takes channels, as it also does while no node hears the log.
     pub takes_channels: bool,
+    /// [`sv_serve::Serve::takes_moves`].
+    pub takes_moves: bool,
     /// Whether it fails its health check.
     pub is_failing: bool,
     /// [`sv_serve::Serve::load`].

@@ -27,5 +27,6 @@ pub mod peer;
 pub mod placement;
 pub mod probe;
 pub mod relay;
+mod serve_node;
 pub mod standby;
 mod weight;

@@ -75,8 +75,19 @@ pub enum Order {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
     pub queries: usize,
+    pub cause: Cause,
     /// The client's position, if its node is lost or late. Zero says that it lacks something already.
     pub stuck_at: Option<Position>,
+}
+
+/// Why a conversation is to move. Unless its node is lost, the next one takes it only while that is on time.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    Loss,
+    /// Its node is late, or is stopping.
+    Relief,
+    /// Its node is on time, but another is a better place for it.
+    Balance,
 }
 
 /// An authorised request of Electric's protocol.

@@ -7,9 +7,12 @@
 //! A conversation that lasts has a standby, if possible on the node that another zone's edges would choose for it. Its
 //! subscriptions are often there already. Whatever the reason for a move, it is offered to a standby, and stays where it is
 //! until the worker there has room. So a needless move delays nobody, and no node is filled faster than it can take.
+//!
+//! Conversations leave a late node within seconds, and come back only after its [probation](super::serve_node). See
+//! `journal/stable-balancing.md`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -18,12 +21,14 @@ use sv_ports::NodeId;
 use tokio::time::Instant;
 
 use super::conversation::{Heard, Inbox, Link, Role};
-use super::messages::{Condition, Report};
-use super::weight::{self, Weight};
+use super::messages::Condition;
+use super::orders::Cause;
+use super::serve_node::{LAG, LONG, Rating, ServeNode};
+use super::weight;
 
 pub const TICK: Duration = Duration::from_millis(100);
-/// A node is behind if it has said nothing for this long, or has yet to reach where the others were then.
-pub const LAG: Duration = Duration::from_millis(1200);
+/// An edge whose tick takes longer than this has been held up, and has not been listening to its nodes either.
+const LONGEST_TICK: Duration = Duration::from_millis(250);
 /// A conversation gets a standby once it has lasted this long, so one that is soon over costs none.
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
 /// An edge begins at most this many standbys in a tick.
@@ -33,10 +38,6 @@ const LEAST_STEPS: usize = 2048;
 const TICKS_PER_SWEEP: usize = 5;
 /// One whose node is on time can wait this long for its next step.
 const REVIEW: Duration = Duration::from_millis(500);
-/// Conversations move between nodes that are both on time only once no node's condition has changed for this long.
-const CALM: Duration = Duration::from_secs(3);
-/// Those of a node that is behind wait only this long. With [`LAG`], that must stay well under the 5 s that it may cost.
-const RESCUE: Duration = Duration::from_millis(1500);
 /// An edge that has no node goes on taking clients for this long, as a serve node does that hears no log.
 const GAP: Duration = Duration::from_secs(6);
 
@@ -50,81 +51,6 @@ pub enum Supply {
     Uncertain,
 }
 
-/// What an edge knows of one serve node.
-pub struct ServeNode {
-    pub link: Arc<Link>,
-    pub heard: Instant,
-    pub reached: Position,
-    report: Report,
-    is_near: bool,
-    /// When its frontier last advanced, and when the verdict of its health check last changed.
-    advanced: Instant,
-    judged: Instant,
-    /// Its condition in the edge's eyes.
-    condition: Condition,
-    /// Whether it is heard, and takes channels. That decides among nodes that are all stuck.
-    may_answer: bool,
-    weight: Weight,
-    /// Whether it has been without room since the conversations were last looked at for that.
-    was_full: bool,
-}
-
-impl ServeNode {
-    pub fn new(link: Arc<Link>, report: Report, is_near: bool) -> ServeNode {
-        let now = Instant::now();
-        ServeNode {
-            link,
-            report,
-            is_near,
-            heard: now,
-            reached: Position::default(),
-            advanced: now,
-            judged: now,
-            condition: Condition::Stuck,
-            may_answer: false,
-            weight: Weight::default(),
-            was_full: false,
-        }
-    }
-
-    pub fn take_report(&mut self, report: Report) {
-        let former = std::mem::replace(&mut self.report, report);
-        let is_on_time = self.condition == Condition::Fit && former.history == report.history;
-        self.link.delivered.store(if is_on_time { former.frontier.0 } else { 0 }, Relaxed);
-        if former.frontier != report.frontier {
-            self.advanced = Instant::now();
-        }
-        if former.is_failing != report.is_failing {
-            self.judged = Instant::now();
-        }
-    }
-
-    pub fn hears_log(&self) -> bool {
-        self.report.hears_log
-    }
-
-    /// A node that is late counts as full, whatever it is waiting for.
-    fn load(&self) -> Option<u8> {
-        match self.condition {
-            Condition::Fit => Some(self.report.load),
-            Condition::Busy => Some(100),
-            Condition::Stuck | Condition::Leaving => None,
-        }
-    }
-
-    /// Each move costs a catch-up, so one to a node without room would only add to an overload.
-    fn has_room(&self) -> bool {
-        self.load().is_some_and(|load| load < weight::FULL)
-    }
-
-    /// The verdict of the node's health check, unless its condition says more. A fault that all nodes share reaches them at
-    /// slightly different times, so a verdict counts only once it has lasted.
-    fn is_healthy(&self) -> Option<bool> {
-        (self.report.condition == Condition::Fit && self.judged.elapsed() > LAG)
-            .then_some(!self.report.is_failing)
-    }
-}
-
 #[derive(Default)]
 pub struct Placement {
     pub nodes: BTreeMap<NodeId, ServeNode>,
@@ -136,37 +62,63 @@ pub struct Placement {
     /// The nodes that are in the best condition, and when that last changed.
     best: Vec<NodeId>,
     changed: Option<Instant>,
+    /// The same in the order of preference, for a place in another zone and for one in the edge's own.
+    candidates: [Vec<Candidate>; 2],
     /// Those that may keep their conversations for now. Emptying a busy node at once would only overload the next.
     usable: Vec<NodeId>,
-    /// When the nodes' weights were last revised.
-    weighed: Option<Instant>,
     /// Whether the best are fit.
     has_fit_node: bool,
+    /// Whether a node of the zone may soon be fit again. What has left it should then not move on, only to move back.
+    awaits_node: bool,
     /// The furthest frontier at recent moments.
     frontiers: VecDeque<(Instant, SourceHistory, Position)>,
     /// The conversations that may be on the wrong node or lack their standby, each with when it is next looked at.
     unsettled: VecDeque<(Instant, Weak<Inbox>)>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    /// Whether it may answer, is in the region, and is in the wanted zone. Only those of the first class are scored.
+    class: Reverse<[bool; 3]>,
+    steps: u8,
+    node: NodeId,
+}
+
 impl Placement {
-    /// The first choice for the hash, apart from one node.
-    pub fn next_for(&self, hash: u64, except: Option<NodeId>) -> Option<&ServeNode> {
-        self.choose(hash, except, true)
+    /// The first choice for the hash.
+    pub fn next_for(&self, hash: u64) -> Option<&ServeNode> {
+        self.choose(hash, None, true)
     }
 
     /// `is_near` says whether it should be in the edge's zone, or in another one of the region.
     fn choose(&self, hash: u64, except: Option<NodeId>, is_near: bool) -> Option<&ServeNode> {
-        let others =
-            self.best.iter().filter(|node| Some(**node) != except).filter_map(|node| self.nodes.get(node));
-        others.max_by_key(|it| {
-            let is_in_region = it.is_near || !self.remote.contains(&it.link.node);
-            (
-                it.may_answer,
-                is_in_region,
-                it.is_near == is_near,
-                it.weight.apply(it.link.node.score(hash >> 32)),
-            )
-        })
+        let (all, is_other) =
+            (&self.candidates[usize::from(is_near)], |it: &&Candidate| Some(it.node) != except);
+        let class =
+            all.chunk_by(|a, b| a.class == b.class).find(|class| class.iter().any(|it| is_other(&it)))?;
+        let winners = class.chunk_by(|a, b| a.steps == b.steps).filter_map(|equals| {
+            equals.iter().filter(is_other).map(|it| (it.node.score(hash >> 32), it)).max_by_key(|it| it.0)
+        });
+        let weighed = |(score, it): &(u64, &Candidate)| weight::weigh(*score, it.steps);
+        self.nodes.get(&winners.max_by(|a, b| weighed(a).cmp(&weighed(b)))?.1.node)
+    }
+
+    fn rank(&self, is_near: bool) -> Vec<Candidate> {
+        let mut all = Vec::from_iter(self.best.iter().map(|&node| {
+            let it = &self.nodes[&node];
+            let class =
+                [it.rating.may_answer, it.is_near || !self.remote.contains(&node), it.is_near == is_near];
+            Candidate { class: Reverse(class), steps: it.rating.steps, node }
+        }));
+        all.sort_unstable();
+        all
+    }
+
+    /// Whether most of the nodes that new clients would go to have time for some that another edge is still serving.
+    pub fn takes_moves(&self) -> bool {
+        let first = self.candidates[1].chunk_by(|a, b| a.class == b.class).next().unwrap_or_default();
+        let is_open = |it: &&ServeNode| it.rating.condition == Condition::Fit && it.report.takes_moves;
+        2 * first.iter().filter_map(|it| self.nodes.get(&it.node)).filter(is_open).count() > first.len()
     }
 
     /// How many nodes the zone has, if colleagues should share one. A standby in another zone then has their rows too. One in
@@ -218,73 +170,90 @@ impl Placement {
         self.unsettled.push_back((Instant::now() + STANDBY_DELAY, Arc::downgrade(inbox)));
     }
 
-    /// Where the furthest node was [`LAG`] ago.
-    fn due(&mut self, now: Instant) -> Position {
+    /// Returns how long it has been since the last call.
+    fn note_frontier(&mut self, now: Instant) -> Duration {
+        let elapsed = self.frontiers.back().map_or(Duration::ZERO, |(then, ..)| now - *then);
         self.frontiers.push_back((now, self.history, self.frontier()));
-        let is_old = |(then, ..): &(Instant, _, _)| now - *then >= LAG;
-        while self.frontiers.get(1).is_some_and(is_old) {
+        while self.frontiers.get(1).is_some_and(|(then, ..)| now - *then >= LONG) {
             self.frontiers.pop_front();
         }
-        let oldest = self.frontiers.front().filter(|it| is_old(it));
-        oldest.filter(|(_, history, _)| *history == self.history).map_or(Position::default(), |it| it.2)
+        elapsed
     }
 
-    /// Returns whether any has changed, or a node has room again.
-    fn revise_weights(&mut self, now: Instant) -> bool {
-        if self.weighed.is_some_and(|at| now - at < weight::PERIOD) {
-            return false;
+    /// Whether a node has yet to reach where the furthest was so long before. Time that its reports have spent waiting for the
+    /// edge does not count, or a starved edge would take whichever nodes it uses most for late.
+    fn is_behind(&self, node: &ServeNode, lag: Duration, now: Instant) -> bool {
+        let seen = node.unread_since.unwrap_or(now);
+        let earlier = self.frontiers.partition_point(|(then, ..)| *then + lag <= seen).checked_sub(1);
+        earlier.map(|index| self.frontiers[index]).is_some_and(|(_, history, due)| {
+            history == self.history
+                && due > Position::default()
+                && (node.report.frontier < due || node.report.history != history)
+        })
+    }
+
+    /// Returns whether any node's rating has changed, and whether those that are on time have room.
+    fn rate_nodes(&mut self, now: Instant) -> (bool, bool) {
+        let elapsed = self.note_frontier(now);
+        self.nodes.values_mut().for_each(|it| it.excuse(elapsed.saturating_sub(LONGEST_TICK), now));
+        // An overloaded node holds the log for seconds at a time. All its work at once would bring down the next node too.
+        let is_fit = |it: &&ServeNode| it.report.condition == Condition::Fit && !self.is_behind(it, LAG, now);
+        let loads = Vec::from_iter(self.nodes.values().filter(is_fit).map(|it| usize::from(it.report.load)));
+        // Nodes that are all full are late in turns. That is no reason to prefer any.
+        let have_room = loads.iter().sum::<usize>() < loads.len() * usize::from(weight::FULL);
+        let is_any_healthy = self.supply() == Supply::Sound;
+        let conditions = Vec::from_iter(self.nodes.values().map(|node| {
+            let is_working =
+                node.report.condition == Condition::Busy || !have_room && node.report.load >= weight::FULL;
+            let has_stopped = !is_working && !loads.is_empty() && now - node.advanced > LAG;
+            let seen = match self.is_behind(node, LAG, now) {
+                _ if is_any_healthy && node.is_healthy() == Some(false) => Condition::Stuck,
+                is_late if now - node.heard > LAG || is_late && has_stopped => Condition::Stuck,
+                true => Condition::Busy,
+                false => Condition::Fit,
+            };
+            (node.report.condition.max(seen), self.is_behind(node, LONG, now))
+        }));
+        // What a node sheds stays in its zone.
+        let least = [false, true].map(|is_near| {
+            let takers = self.nodes.values().filter(|it| it.is_near == is_near && it.rating.has_room);
+            takers.map(|it| it.weight.load()).fold(f64::MAX, f64::min)
+        });
+        let mut has_changed = false;
+        for (node, condition) in self.nodes.values_mut().zip(conditions) {
+            let former = node.rating;
+            node.rate(condition, elapsed.min(LONGEST_TICK), least[usize::from(node.is_near)]);
+            has_changed |= node.rating != former;
         }
-        self.weighed = Some(now);
-        let least = self.nodes.values().filter_map(ServeNode::load).min().unwrap_or_default();
-        let revise = |node: &mut ServeNode| {
-            let has_new_room = node.has_room() && std::mem::take(&mut node.was_full);
-            node.load().is_some_and(|load| node.weight.revise(load, least)) || has_new_room
-        };
-        self.nodes.values_mut().map(revise).filter(|has_changed| *has_changed).count() > 0
+        (has_changed, have_room)
     }
 
     pub fn judge_nodes(&mut self) {
-        let (now, history) = (Instant::now(), self.history);
-        let due = self.due(now);
-        let is_late = |it: &ServeNode| {
-            due > Position::default() && (it.report.frontier < due || it.report.history != history)
-        };
-        // An overloaded node holds the log for seconds at a time. All its work at once would bring down the next node too.
-        let fit = self.nodes.values().filter(|it| it.report.condition == Condition::Fit && !is_late(it));
-        let (count, load) =
-            fit.fold((0, 0), |(count, load), it| (count + 1, load + usize::from(it.report.load)));
-        // Nodes that are all full are late in turns. That is no reason to prefer any.
-        let (is_any_fit, have_room) = (count > 0, load < count * usize::from(weight::FULL));
-        let is_any_healthy = self.supply() == Supply::Sound;
-        for node in self.nodes.values_mut() {
-            node.may_answer = node.report.takes_channels && now - node.heard <= LAG;
-            let is_working =
-                node.report.condition == Condition::Busy || !have_room && node.report.load >= weight::FULL;
-            let has_stopped = !is_working && now - node.advanced > LAG;
-            node.condition = node.report.condition.max(match is_late(node) {
-                _ if is_any_healthy && node.is_healthy() == Some(false) => Condition::Stuck,
-                is_late if now - node.heard > LAG || is_late && is_any_fit && has_stopped => Condition::Stuck,
-                true => Condition::Busy,
-                false => Condition::Fit,
-            });
-            node.was_full |= !node.has_room();
-        }
-        let least = self.nodes.values().map(|it| it.condition).min();
-        let within = |most| {
-            Vec::from_iter(self.nodes.values().filter(|it| Some(it.condition) <= most).map(|it| it.link.node))
-        };
-        let usable = within(least.max(Some(Condition::Busy)));
-        let best = if have_room { within(least) } else { usable.clone() };
-        let has_fit_node = least == Some(Condition::Fit);
-        let has_news = self.revise_weights(now) | (has_fit_node && !self.has_fit_node);
-        self.has_fit_node = has_fit_node;
-        if (&best, &usable) != (&self.best, &self.usable) {
+        let now = Instant::now();
+        let (has_news, have_room) = self.rate_nodes(now);
+        let least = self.nodes.values().map(|it| it.rating.condition).min();
+        let within = |most| self.nodes.values().filter(move |it| Some(it.rating.condition) <= most);
+        let most_usable = least.max(Some(Condition::Busy));
+        let good = within(if have_room { least } else { most_usable });
+        let are_all_far = good.clone().all(|it| it.rating.is_far_behind);
+        let best = good.filter(|it| are_all_far || !it.rating.is_far_behind).map(|it| it.link.node).collect();
+        let usable = within(most_usable).map(|it| it.link.node).collect();
+        self.has_fit_node = least == Some(Condition::Fit);
+        self.awaits_node = (self.nodes.values())
+            .any(|it| it.is_near && it.rating.condition != Condition::Fit && !it.rating.is_given_up);
+        let has_others = (&best, &usable) != (&self.best, &self.usable);
+        if has_others {
             (self.best, self.usable, self.changed) = (best, usable, Some(now));
-        } else if !has_news {
-            return;
         }
+        self.candidates = [false, true].map(|is_near| self.rank(is_near));
+        if has_others || has_news {
+            self.unsettle_all(now);
+        }
+    }
+
+    fn unsettle_all(&mut self, now: Instant) {
         self.unsettled.clear();
-        for ServeNode { link, condition, may_answer, .. } in self.nodes.values() {
+        for ServeNode { link, rating: Rating { condition, may_answer, .. }, .. } in self.nodes.values() {
             // A node that is leaving finishes what it has begun, unless it has stopped too.
             let is_lost =
                 !self.usable.contains(&link.node) && (*condition == Condition::Stuck || !may_answer);
@@ -292,7 +261,7 @@ impl Placement {
                 match inbox.role() {
                     // If all nodes are overloaded, each is silent at times. That must not end all that it has.
                     // Nor must one slow worker end all at once, while the node can go on until the next has room.
-                    Role::Lasting(_) if !is_lost || !has_fit_node || *may_answer && inbox.can_move() => {
+                    Role::Lasting(_) if !is_lost || !self.has_fit_node || *may_answer && inbox.can_move() => {
                         self.unsettled.push_back((now, Arc::downgrade(&inbox)))
                     }
                     _ if is_lost => inbox.tell(Heard::Leave { is_lost }),
@@ -306,62 +275,64 @@ impl Placement {
     pub fn settle(&mut self) {
         let now = Instant::now();
         let (count, mut new_standbys) = (self.unsettled.len(), NEW_STANDBYS);
-        let calm = self.changed.map_or(Duration::ZERO, |at| now - at);
         for _ in 0..count.min(LEAST_STEPS.max(count / TICKS_PER_SWEEP)) {
             let (due, inbox) = self.unsettled.pop_front().expect("it has been counted");
             if due > now {
                 self.unsettled.push_back((due, inbox));
-            } else if let Some(it) = inbox.upgrade().filter(|it| self.step(it, calm, &mut new_standbys)) {
+            } else if let Some(it) = inbox.upgrade().filter(|it| self.step(it, &mut new_standbys)) {
                 let is_urgent = new_standbys == 0 || !self.best.contains(&it.link.node);
                 self.unsettled.push_back((if is_urgent { now } else { now + REVIEW }, inbox));
             }
         }
     }
 
-    /// Returns whether the conversation must be looked at again. No node's condition has changed for `calm`.
-    fn step(&self, inbox: &Inbox, calm: Duration, new_standbys: &mut usize) -> bool {
-        let (Role::Lasting(standby), node) = (inbox.role(), inbox.link.node) else { return false };
-        let must_go = !self.is_usable(&inbox.link);
-        let is_placed = self.next_for(inbox.hash, None).is_none_or(|first| first.link.node == node);
+    /// Returns whether the conversation must be looked at again, even if no node's rating changes.
+    fn step(&self, inbox: &Inbox, new_standbys: &mut usize) -> bool {
+        let node = inbox.link.node;
+        let (Role::Lasting(standby), Some(own)) = (inbox.role(), self.nodes.get(&node)) else { return false };
+        let (own, must_go, is_best) = (own.rating, !self.is_usable(&inbox.link), self.best.contains(&node));
+        let is_placed = self.next_for(inbox.hash).is_none_or(|first| first.link.node == node);
+        let is_pressed = !is_placed && (!is_best || own.is_shedding);
+        // The standby's node, unless that is of no more use.
+        let ready =
+            standby.as_ref().filter(|it| !it.link.is_closed()).and_then(|it| self.nodes.get(&it.link.node));
+        let ready = ready.filter(|it| !it.rating.is_given_up || self.best.contains(&it.link.node));
+        let ready = ready.filter(|it| it.rating.condition != Condition::Leaving);
         // A node in trouble is left for the standby that there is, since that has the subscriptions.
-        let ready = standby.as_ref().map(|it| it.link.node);
-        let wanted = match ready.filter(|it| !self.best.contains(&node) && self.best.contains(it)) {
-            Some(ready) => self.nodes.get(&ready),
-            None => {
-                self.choose(inbox.hash, Some(node), !is_placed).filter(|_| self.has_standbys || !is_placed)
-            }
-        };
-        let is_leaving =
-            |it: &Inbox| self.nodes.get(&it.link.node).is_none_or(|it| it.condition == Condition::Leaving);
-        match (wanted, standby) {
-            (_, Some(standby)) if standby.link.is_closed() || is_leaving(&standby) => {
-                inbox.tell(Heard::Standby(None))
-            }
-            (None, None) => return false,
-            // It is kept through a brief trouble of its node.
-            (None, Some(standby)) if self.has_standbys => {
-                standby.offer(false, None);
-                return false;
-            }
-            (None, Some(_)) => inbox.tell(Heard::Standby(None)),
-            (Some(wanted), Some(standby)) if standby.link.node == wanted.link.node => {
-                let is_late = !self.best.contains(&node) && !is_leaving(inbox);
-                let may_go = !is_placed && (must_go || wanted.has_room());
-                // A slow node may be late and on time in turns, and must shed all the same.
-                let is_shedding = self.nodes.get(&node).is_some_and(|it| it.weight.is_reduced());
-                let is_due = must_go || is_shedding || calm >= if is_late { RESCUE } else { CALM };
+        let wanted = ready.filter(|it| !is_best && self.best.contains(&it.link.node)).or_else(|| {
+            (self.has_standbys || !is_placed).then(|| self.choose(inbox.hash, Some(node), !is_placed))?
+        });
+        let has_standby = standby.is_some();
+        match (wanted, standby.zip(ready), has_standby) {
+            (_, None, true) => inbox.tell(Heard::Standby(None)),
+            (None, None, false) => return false,
+            (None, Some(_), _) if !self.has_standbys => inbox.tell(Heard::Standby(None)),
+            (Some(wanted), Some((standby, _)), _) if standby.link.node == wanted.link.node => {
+                let is_late = !is_best && own.condition != Condition::Leaving;
+                let is_due = own.is_shedding
+                    || if is_best { wanted.rating.is_trusted && !self.awaits_node } else { own.needs_rescue };
+                let may_go = !is_placed && (must_go || is_due && wanted.rating.has_room);
                 if !may_go || inbox.can_move() {
-                    standby.offer(may_go && is_due, is_late.then(|| inbox.mark().position));
+                    let cause = if is_best { Cause::Balance } else { Cause::Relief };
+                    standby.offer(may_go.then_some(cause), is_late.then(|| inbox.mark().position));
                 } else if must_go && is_late && self.has_fit_node {
                     inbox.tell(Heard::Leave { is_lost: true });
                 }
                 return may_go;
             }
-            // Nodes report a common trouble at slightly different times, which must not fill the last of them with standbys.
-            (Some(wanted), _) => {
-                if *new_standbys > 0
-                    && (must_go || calm >= STANDBY_DELAY && wanted.condition == Condition::Fit)
-                {
+            (wanted, standby, _) => {
+                // Another standby would load the same views again. So one is kept through a brief trouble of its node.
+                let is_worth_it = |wanted: &&ServeNode| match &standby {
+                    Some((_, it)) if !is_pressed => {
+                        wanted.rating.is_trusted && it.rating.condition == Condition::Fit
+                    }
+                    _ => must_go || wanted.rating.takes_standbys,
+                };
+                let Some(wanted) = wanted.filter(is_worth_it) else {
+                    standby.into_iter().for_each(|(it, _)| it.offer(None, None));
+                    return false;
+                };
+                if *new_standbys > 0 {
                     *new_standbys -= 1;
                     inbox.tell(Heard::Standby(Some(wanted.link.clone())));
                 }
@@ -372,62 +343,4 @@ impl Placement {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::atomic::AtomicUsize;
-
-    use super::super::orders::{Order, Up};
-    use super::*;
-
-    /// Two nodes with these loads are late in turns, for 2 s each. Returns how many conversations are offered or told to leave.
-    async fn moves(loads: [u8; 2]) -> usize {
-        let (mut placement, offers) = (Placement::default(), Arc::new(AtomicUsize::new(0)));
-        let report = |node: usize, tick: u64| {
-            let is_late = tick > 50 && (tick / 20) % 2 == node as u64;
-            let frontier = Position(100 + if is_late { tick - tick % 20 - 1 } else { tick });
-            let (condition, history, load) = (Condition::Fit, SourceHistory::default(), loads[node]);
-            Report {
-                condition,
-                hears_log: true,
-                takes_channels: true,
-                is_failing: false,
-                load,
-                history,
-                frontier,
-            }
-        };
-        let links = [0, 1].map(|node| {
-            let offers = offers.clone();
-            Link::new(NodeId(node), move |up| {
-                offers.fetch_add(usize::from(matches!(up, Up::Order(_, Order::Offer(Some(_))))), Relaxed);
-            })
-        });
-        placement.nodes.extend(
-            (0..2).map(|it| (links[it].node, ServeNode::new(links[it].clone(), report(it, 0), true))),
-        );
-        placement.has_standbys = true;
-        placement.judge_nodes();
-        let conversations = Vec::from_iter((0..100).map(|hash| {
-            let home = placement.next_for(hash, None).unwrap().link.node.0 as usize;
-            let [own, standby] = [home, 1 - home].map(|node| links[node].attach(hash));
-            own.0.set_role(Role::Lasting(Some(standby.0.clone())));
-            standby.0.set_role(Role::Standby { of: Arc::downgrade(&own.0), queries: 1, offer: None });
-            (own, standby)
-        }));
-        for tick in 0..300 {
-            for (number, node) in placement.nodes.values_mut().enumerate() {
-                node.heard = Instant::now();
-                node.take_report(report(number, tick));
-            }
-            placement.judge_nodes();
-            placement.settle();
-            tokio::time::sleep(TICK).await;
-        }
-        offers.load(Relaxed) + conversations.iter().filter(|(own, _)| !own.0.can_move()).count()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn nobody_moves_between_nodes_that_are_all_full() {
-        assert_eq!(moves([100, 90]).await, 0);
-        assert!(moves([100, 40]).await > 0);
-    }
-}
+mod tests;

@@ -21,7 +21,8 @@ use super::messages::{Condition, Edition, Report};
 use super::orders::{Order, Up};
 use super::pace::interval_of_node;
 use super::peer::Peer;
-use super::placement::{LAG, TICK};
+use super::placement::TICK;
+use super::serve_node::LAG;
 use crate::access::warrant::Bearer;
 use crate::workers::Workers;
 
@@ -31,6 +32,10 @@ const REPORT_INTERVAL: Duration = LAG.checked_div(4).unwrap();
 /// none has moved for [`HANDOVER_PAUSE`].
 const HANDOVER_TIME: Duration = Duration::from_secs(30);
 const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
+/// With more conversations than this it waits so many times as long. The next node takes none while it is late, and all of them
+/// at once would make it later.
+const FEW: usize = 256;
+const PAUSES_IF_MANY: u32 = 3;
 
 pub struct Relay {
     status: Arc<Status>,
@@ -67,6 +72,7 @@ impl Status {
             condition,
             hears_log,
             takes_channels: workers.serve().takes_channels().is_ok(),
+            takes_moves: workers.serve().takes_moves(),
             is_failing: workers.is_failing.load(Relaxed),
             load: workers.serve().load(),
             history,
@@ -112,8 +118,8 @@ impl Relay {
                 sleep(TICK).await;
             }
         };
-        let handover =
-            async { while count() > 0 && timeout(HANDOVER_PAUSE, fewer_than(count())).await.is_ok() {} };
+        let pause = || HANDOVER_PAUSE * if count() > FEW { PAUSES_IF_MANY } else { 1 };
+        let handover = async { while count() > 0 && timeout(pause(), fewer_than(count())).await.is_ok() {} };
         _ = timeout(HANDOVER_TIME, handover).await;
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use super::line::Line;
 use super::messages::{Key, Signal};
-use super::orders::{Offer, Order};
+use super::orders::{Cause, Offer, Order};
 use super::peer::Orders;
 
 /// How often it looks for subscriptions that have ended.
@@ -85,21 +85,27 @@ impl Standby {
             self.ticket = None;
         }
         loop {
-            self.keep_live(serve).await;
+            self.keep_live(serve, Need::Balance).await;
             sleep(REVIEW_INTERVAL).await;
         }
     }
 
-    async fn accept(&mut self, serve: &Serve, Offer { queries, stuck_at }: Offer) -> Ticket {
+    async fn accept(&mut self, serve: &Serve, Offer { queries, cause, stuck_at }: Offer) -> Ticket {
+        let [idle, urgent] = match cause {
+            Cause::Loss => [Need::Nothing, Need::Takeover],
+            // Its node is stopping, and does not wait for long.
+            Cause::Relief if stuck_at.is_none() => [Need::Relief; 2],
+            Cause::Relief | Cause::Balance => [Need::Balance, Need::Relief],
+        };
         if stuck_at.is_none() {
-            self.keep_live(serve).await;
+            self.keep_live(serve, idle).await;
         }
         tokio::select! {
             biased;
             () = self.pass(stuck_at) => {}
-            ticket = serve.arrivals().enter(Need::Nothing, queries) => return ticket,
+            ticket = serve.arrivals().enter(idle, queries) => return ticket,
         }
-        serve.arrivals().enter(Need::Takeover, queries).await
+        serve.arrivals().enter(urgent, queries).await
     }
 
     /// Returns once a client that is stuck at the position may lack a change. That decides only how soon it is served.
@@ -112,24 +118,24 @@ impl Standby {
         }
     }
 
-    async fn keep_live(&mut self, serve: &Serve) {
+    async fn keep_live(&mut self, serve: &Serve, need: Need) {
         for kept in &mut self.shapes {
             if kept.subscription.as_ref().is_some_and(Subscription::is_live)
                 || kept.next_attempt > Instant::now()
             {
                 continue;
             }
-            kept.subscription = Box::pin(make_live(serve, &kept.shape)).await.ok();
+            kept.subscription = Box::pin(make_live(serve, &kept.shape, need)).await.ok();
             kept.failures = if kept.subscription.is_some() { 0 } else { kept.failures + 1 };
             kept.next_attempt = Instant::now() + Duration::from_secs(1 << kept.failures.min(MOST_DOUBLINGS));
         }
     }
 }
 
-async fn make_live(serve: &Serve, shape: &KeptShape) -> Result<Subscription, Refusal> {
+async fn make_live(serve: &Serve, shape: &KeptShape, need: Need) -> Result<Subscription, Refusal> {
     let live = async {
         let subscription = serve.subscribe(&shape.shape()).await?;
         subscription.hydrate().await.map(|()| subscription)
     };
-    serve.arrivals().enter(Need::Nothing, HYDRATION_COST).await.run(live).await
+    serve.arrivals().enter(need, HYDRATION_COST).await.run(live).await
 }

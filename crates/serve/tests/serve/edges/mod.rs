@@ -2,6 +2,7 @@
 
 mod clients;
 mod outages;
+mod pace;
 mod queue;
 mod takeover;
 mod withdrawals;
