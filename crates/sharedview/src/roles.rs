@@ -121,6 +121,7 @@ pub async fn start_store(
         max_group_bytes: limits.group_bytes as u64,
         sorted_key_bytes: limits.sort_bytes,
         cached_row_bytes: limits.row_cache_bytes,
+        cores: std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 16),
         ..sv_store::Config::default()
     };
     let disk = Arc::new(

@@ -5,6 +5,10 @@
 //! reads beside those writes, then paging through a transaction of a million rows. It needs Linux's `/proc`.
 //!
 //! With `steady` after the seconds, every other one is resident, and it shows how those costs change over a long run.
+//! With `late`, it shows what reads cost whose readers are behind the log.
+
+#[path = "load/late.rs"]
+mod late;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -52,7 +56,7 @@ fn task(id: u64, version: u64) -> Row {
         (noise(0) % 1000).to_string(),
         format!("Follow up on {:x} with {:x} before the review of {:x}", noise(1), noise(2), noise(3)),
         ["open", "in progress", "done"][version as usize % 3].into(),
-        format!("2027-01-01 10:{:02}:{:02}.{:06}+00", version % 60, noise(4) % 60, version % 1_000_000),
+        format!("2027-01-01 {version:08}.{:06}+00", noise(4) % 1_000_000),
         format!("Notes are in document {:x}", noise(5)),
     ];
     Row::new(cells.iter().map(|cell| Some(cell.as_bytes())))
@@ -223,10 +227,9 @@ fn proc_number(file: &str, name: &str) -> f64 {
     line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(f64::NAN)
 }
 
-/// Reads every page, and counts the items.
-async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
+fn read_of(groups: Vec<Group>, want: Want) -> Read {
     let epoch = Epoch::default();
-    let mut read = Read {
+    Read {
         history: SourceHistory { incarnation: Default::default(), epoch },
         groups,
         want,
@@ -237,8 +240,12 @@ async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
         tab: None,
         filter: None,
         columns: None,
-    };
-    let mut items = 0;
+    }
+}
+
+/// Reads every page, and counts the items.
+async fn read(node: &StoreNode, groups: Vec<Group>, want: Want) -> usize {
+    let (mut read, mut items) = (read_of(groups, want), 0);
     loop {
         let page = node.read(read.clone()).await.unwrap();
         items += page.items.len();
@@ -340,13 +347,16 @@ async fn watch_steady(node: &StoreNode, source: &Arc<Source>, seconds: u64) {
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let seconds: u64 = std::env::args().find_map(|argument| argument.parse().ok()).unwrap_or(60);
-    let steady = std::env::args().any(|argument| argument == "steady");
-    let (folder, source) = (tempfile::tempdir().unwrap(), Source::new(steady));
+    let [steady, is_late] = ["steady", "late"].map(|mode| std::env::args().any(|argument| argument == mode));
+    let (folder, source) = (tempfile::tempdir().unwrap(), Source::new(steady || is_late));
     let disk = Arc::new(DirectoryDisk::new(folder.path()));
     let config = Config { fill_timeout: Duration::from_secs(600), ..Config::default() };
     let node =
         StoreNode::start(config, disk, source.clone(), source.clone(), Arc::new(NoPeers)).await.unwrap();
     let node = Arc::new(node);
+    if is_late {
+        return late::run(&node, &source, seconds).await;
+    }
     for slot in [PROJECT, ASSIGNEE] {
         let resident =
             |at| (groups(slot, (0..PROJECTS).step_by(if steady { 2 } else { 10 })), Want::Rows { at });

@@ -32,6 +32,8 @@ pub struct Config {
     pub read_ahead_bytes: u64,
     /// How much of a large transaction, fill or roll-back is worked on in memory at once.
     pub chunk_bytes: usize,
+    /// About how many threads work on reads and fills at once.
+    pub cores: usize,
     /// How often the node makes its state durable, and enforces its bounds.
     pub save_interval: Duration,
     /// How long a read waits for its position to arrive.
@@ -64,6 +66,7 @@ impl Default for Config {
             directory_bytes: 128 << 20,
             read_ahead_bytes: 32 << 20,
             chunk_bytes: 1 << 20,
+            cores: 8,
             save_interval: Duration::from_secs(1),
             position_timeout: Duration::from_secs(5),
             fill_timeout: Duration::from_secs(30),

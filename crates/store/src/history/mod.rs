@@ -246,6 +246,13 @@ impl History {
         sealed.iter().map(|(_, segment)| segment).chain(&segments.unsealed).cloned().collect()
     }
 
+    /// How many sealed segments a search for the changes in `(after, through]` looks at.
+    pub fn sealed_between(&self, after: Position, through: Position) -> usize {
+        let sealed = &self.segments.read().sealed;
+        sealed.partition_point(|(last, _)| *last <= through)
+            - sealed.partition_point(|(last, _)| *last <= after)
+    }
+
     /// For each group, false only if it has not changed since the position. It reads no file.
     pub fn may_have_changed(&self, groups: &[Group], after: Position) -> Vec<bool> {
         let hashes: SmallVec<[u64; 16]> = groups.iter().map(group_hash).collect();

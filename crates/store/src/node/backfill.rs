@@ -178,7 +178,7 @@ async fn copy_history(
         inventory.narrow(&export.inventory);
         next = export.next;
         metrics::counter!("sharedview_store_copied_changes_total").increment(export.records.len() as u64);
-        session.work(move |replica| import(replica, shards, export.records)).await?;
+        session.work_at(Priority::Background, move |replica| import(replica, shards, export.records)).await?;
     }
     session.work(finish_import).await?;
     // The peer left out arrangements that it had already dropped. This node must have dropped them too before it

@@ -61,7 +61,12 @@ async fn carry_out(
     if !empty.is_empty() {
         metrics::counter!("sharedview_store_filled_groups_total", "from" => "directory")
             .increment(empty.len() as u64);
-        session.finish_intake(Intake::begin(&session.replica, fill.arrangement, empty)?, frontier).await?;
+        session
+            .finish_intake(
+                Intake::begin(&session.replica, (fill.arrangement, fill.priority), empty)?,
+                frontier,
+            )
+            .await?;
     }
     let groups = fill_from_peers(session, fill, groups).await;
     if groups.is_empty() || fill.priority == Priority::Background {
@@ -82,7 +87,7 @@ async fn carry_out(
     let parts = Vec::from_iter((0..count).step_by(most).map(|first| first..count.min(first + most)));
     let request = |part: Range<usize>| async {
         let groups = &groups[part];
-        let mut intake = Intake::begin(&session.replica, fill.arrangement, groups.to_vec())?;
+        let mut intake = Intake::begin(&session.replica, (fill.arrangement, fill.priority), groups.to_vec())?;
         let bill = Bill::new(payers, groups, intake.read_bytes.clone());
         intake.accepted_bytes = fill.accepted_bytes.clone();
         let table = intake.arrangement.table;

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -45,6 +46,10 @@ pub async fn run(session: &Arc<StoreSession>) -> Infallible {
                 cursors.insert(node, Some(cursor));
             }
             _ = polls.tick() => {
+                // A node that is replaying the log would ask for rows at an old position, which costs its peers most.
+                if !session.caught_up.load(Relaxed) {
+                    continue;
+                }
                 let peers = shared_shards(session);
                 cursors.retain(|node, cursor| peers.contains_key(node) || cursor.is_none());
                 for (node, shards) in peers {

@@ -13,6 +13,7 @@ mod peer;
 mod peer_fill;
 mod read_ahead;
 mod salvage;
+mod schedule;
 mod session;
 mod supervise;
 mod wide_reads;
@@ -119,7 +120,12 @@ impl Store for StoreNode {
     }
 
     async fn read_resident(&self, read: Read) -> Result<Page, StoreError> {
-        self.session(read.history.epoch).await?.read(read, false).await
+        let session = self.session(read.history.epoch).await?;
+        // Another copy is already working on it. Readers hedge their slowest reads, which would double the worst of the load.
+        if session.schedule.is_overloaded() {
+            return Err(Outage::Overloaded.into());
+        }
+        session.read(read, false).await
     }
 
     async fn commit_times(&self, read: CommitsRead) -> Result<CommitTimes, StoreError> {

@@ -20,8 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::fill_queue::SharedFill;
 use super::peer::{PeerError, PeerRequest, Residency, ResidencyReply, ask};
+use super::schedule::Job;
 use super::session::StoreSession;
-use crate::replica::Intake;
+use crate::replica::{Intake, Replica};
 
 /// A peer that takes longer than this to say what it has is passed over, because clients are waiting.
 const INQUIRY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -174,7 +175,7 @@ async fn copy_rows(
 ) -> Result<(), PeerError> {
     let at = session.replica.coverage().mark.position;
     session.wait_for(Mark::whole(at), session.context.config.position_timeout).await?;
-    let mut intake = Intake::begin(&session.replica, fill.arrangement, groups.clone())?;
+    let mut intake = Intake::begin(&session.replica, (fill.arrangement, fill.priority), groups.clone())?;
     let mut read = Read {
         history: session.replica.source_history(),
         groups,
@@ -191,8 +192,8 @@ async fn copy_rows(
         |part| async move { ask::<Page>(session, node, fill.priority, PeerRequest::Read(part)).await };
     loop {
         let page = read.in_windows(read_page).await?;
-        intake =
-            session.work(move |replica| intake.take_items(replica, &page.items).map(|()| intake)).await?;
+        let take = move |replica: &Replica| intake.take_items(replica, &page.items).map(|()| intake);
+        intake = session.work_in((fill.priority, Job::Intake), take).await?;
         read.after = page.more;
         if read.after.is_none() || intake.is_refused() {
             break;

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use sv_model::{CommitTimes, Mark, Position, Row};
 use sv_ports::{
-    CommitsRead, CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Tab, Turn, Turns,
-    Want, watch,
+    CommitsRead, CopyStatus, Outage, Page, Priority, Read, Shard, ShardSet, StoreError, Tab, Want, watch,
 };
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -19,6 +18,7 @@ use super::applied::AppliedMark;
 use super::directories::DirectoryWishes;
 use super::fill_queue::{Asker, FillQueue};
 use super::read_ahead::ReadAhead;
+use super::schedule::{Job, Schedule};
 use super::wide_reads::WideReads;
 use crate::DiskError;
 use crate::replica::{Intake, PageBuilder, ReadOutcome, Replica, ReplicaError, ShardRange};
@@ -30,23 +30,6 @@ const INLINE_GROUPS: usize = 256;
 const MAX_FILLS: usize = 4;
 /// While the source is up, batches come at least twice as often as this.
 const SILENCE: Duration = Duration::from_secs(1);
-
-/// How many reads of each priority run at once.
-fn new_turns() -> Turns {
-    Turns::new(|priority| match priority {
-        Priority::Move | Priority::Resume | Priority::FirstSync => 8,
-        Priority::Scan => 4,
-        Priority::Background => 2,
-    })
-}
-
-/// How many long reads of each priority run at once. Those are sorts, long roll-backs and the rows of whole tables.
-fn new_long_turns() -> Turns {
-    Turns::new(|priority| match priority {
-        Priority::Move | Priority::Resume | Priority::FirstSync => 4,
-        Priority::Scan | Priority::Background => 2,
-    })
-}
 
 /// Random, and only ever compared for equality. It tells a peer that this node has opened its disk again.
 pub type SessionId = u64;
@@ -67,8 +50,7 @@ pub struct StoreSession {
     applied: AppliedMark,
     /// It is set when the session must end.
     failure: watch::Sender<Option<DiskError>>,
-    turns: Turns,
-    long_turns: Turns,
+    pub schedule: Arc<Schedule>,
     /// Dropping it tells the [`Closer`] that nobody uses the replica any more, so it must be the last field.
     _in_use: oneshot::Sender<()>,
 }
@@ -96,6 +78,7 @@ impl StoreSession {
     pub fn new(context: Arc<NodeContext>, replica: Replica) -> (Arc<StoreSession>, Closer) {
         let (in_use, unused) = oneshot::channel();
         let session = StoreSession {
+            schedule: Schedule::new(context.config.cores),
             context,
             applied: AppliedMark::new(replica.coverage().mark),
             replica: Arc::new(replica),
@@ -107,8 +90,6 @@ impl StoreSession {
             shards_changed: Notify::new(),
             caught_up: AtomicBool::new(false),
             failure: watch::Sender::new(None),
-            turns: new_turns(),
-            long_turns: new_long_turns(),
             overtaken: watch::Sender::default(),
             _in_use: in_use,
         };
@@ -141,15 +122,16 @@ impl StoreSession {
         priority: Priority,
         work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
     ) -> Result<T, StoreError> {
-        self.work_in(self.turns.take(priority).await, work).await
+        self.work_in((priority, Job::Read), work).await
     }
 
     /// The work keeps its turn even if its caller leaves, since its thread is still busy.
-    async fn work_in<T: Send + 'static, E: Into<ReplicaError>>(
+    pub async fn work_in<T: Send + 'static, E: Into<ReplicaError>>(
         self: &Arc<Self>,
-        turn: Turn,
+        (priority, job): (Priority, Job),
         work: impl FnOnce(&Replica) -> Result<T, E> + Send + 'static,
     ) -> Result<T, StoreError> {
+        let turn = self.schedule.take(priority, job).await;
         self.work(move |replica| (work(replica), turn).0).await
     }
 
@@ -167,7 +149,10 @@ impl StoreSession {
         mut intake: Intake,
         rows: Vec<Row>,
     ) -> Result<Intake, StoreError> {
-        self.work(move |replica| intake.take_rows(replica, &rows).map(|()| intake)).await
+        self.work_in((intake.priority, Job::Intake), move |replica| {
+            intake.take_rows(replica, &rows).map(|()| intake)
+        })
+        .await
     }
 
     pub async fn finish_intake(
@@ -185,11 +170,12 @@ impl StoreSession {
         rows: Vec<Row>,
         visible_through: Position,
     ) -> Result<(), StoreError> {
+        let job = (intake.priority, Job::Intake);
         let finish = move |replica: &Replica| {
             intake.take_rows(replica, &rows)?;
             intake.finish(replica, visible_through).map(|()| intake)
         };
-        let intake = self.work(finish).await?;
+        let intake = self.work_in(job, finish).await?;
         self.fills.refuse(&intake);
         Ok(())
     }
@@ -312,8 +298,9 @@ impl StoreSession {
 
     /// The outcome of a small read, if memory alone gives it. A trip to another thread would cost more than the read.
     fn read_at_once(&self, read: &Read) -> Option<ReadOutcome> {
-        let page =
-            (read.groups.len() <= INLINE_GROUPS).then(|| PageBuilder::new(&self.replica, read, false))?;
+        let is_small = read.groups.len() <= INLINE_GROUPS;
+        let page = (is_small && (read.priority != Priority::Background || !self.schedule.is_overloaded()))
+            .then(|| PageBuilder::new(&self.replica, read, false))?;
         if page.is_known_to_be_empty() {
             Some(ReadOutcome::Page(Page::default()))
         } else if page.is_in_memory() {
@@ -332,9 +319,8 @@ impl StoreSession {
             let outcome = match self.read_at_once(&read).filter(|it| !matches!(it, ReadOutcome::Slow)) {
                 Some(outcome) => outcome,
                 None => {
-                    let turns = if is_long { &self.long_turns } else { &self.turns };
-                    let (shared, turn) = (read.clone(), turns.take(read.priority).await);
-                    self.work_in(turn, move |replica| replica.read(&shared, is_long)).await?
+                    let (shared, job) = (read.clone(), if is_long { Job::LongRead } else { Job::Read });
+                    self.work_in((read.priority, job), move |replica| replica.read(&shared, is_long)).await?
                 }
             };
             match outcome {

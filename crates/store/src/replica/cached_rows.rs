@@ -267,9 +267,10 @@ impl Versions {
     }
 
     /// The rows that were written in `(after, through]`, if it reaches `after`.
-    pub fn written_in(&self, after: Position, through: Position) -> Option<Vec<Row>> {
+    pub fn written_in(&self, after: Position, through: Position) -> Option<Vec<(Position, Row)>> {
         let written = entries(&self.changes).filter(|it| after < it.position && it.position <= through);
-        let rows = written.filter_map(|it| Some(Row::from_encoded(Bytes::copy_from_slice(it.row?))));
+        let rows =
+            written.filter_map(|it| Some((it.position, Row::from_encoded(Bytes::copy_from_slice(it.row?)))));
         self.reaches(after).then(|| rows.collect())
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 use sv_model::{Arrangement, ArrangementId, Group, Item, Position, Row, Table, planted};
-use sv_ports::{Outage, StoreError};
+use sv_ports::{Outage, Priority, StoreError};
 
 use super::cached_rows::CachedRows;
 use super::coverage::Footprint;
@@ -31,6 +31,7 @@ const WRITE_BYTES: usize = 64 << 10;
 const GROUPS_AT_ONCE: usize = 1024;
 
 pub struct Intake {
+    pub priority: Priority,
     pub arrangement: Arrangement,
     /// In ascending order. The other lists and the spaces are in the same order.
     pub groups: Vec<Group>,
@@ -57,7 +58,11 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn begin(replica: &Replica, id: ArrangementId, groups: Vec<Group>) -> Result<Intake, StoreError> {
+    pub fn begin(
+        replica: &Replica,
+        (id, priority): (ArrangementId, Priority),
+        groups: Vec<Group>,
+    ) -> Result<Intake, StoreError> {
         assert!(groups.is_sorted_by(|one, next| one < next), "a fill's groups are ascending and distinct");
         assert!(groups.iter().all(|group| group.arrangement == id), "a fill is of one arrangement");
         let catalog = &replica.coverage().catalog;
@@ -65,6 +70,7 @@ impl Intake {
         let (arrangement, lease) =
             (catalog.arrangements[&id].0.clone(), replica.resident.spaces.lease(groups.len()));
         Ok(Intake {
+            priority,
             table: catalog.tables[&arrangement.table].clone(),
             sizes: vec![0; groups.len()],
             added_bytes: vec![0; groups.len()],

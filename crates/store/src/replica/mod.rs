@@ -12,6 +12,7 @@
 //! intake    makes a fill's rows resident          saved     what a restart begins from
 //! transfer  what peers copy from each other       sorted_keys  their sort keys, in memory
 //! ordered   answers a read of the first rows      shared    large rows that many groups have
+//! first_key_steps  which of its groups it need not open
 //! chosen_rows  fetches the rows that it has chosen
 //! later_changes  undoes a few large transactions without sorting them
 //! commit_times  when each transaction committed
@@ -28,6 +29,7 @@ mod commit_times;
 mod coverage;
 mod directories;
 mod filtering;
+mod first_key_steps;
 mod intake;
 mod later_changes;
 mod old_rows;
@@ -300,7 +302,7 @@ impl Replica {
         self.tend_cache()?;
         self.undos.lock().age(elapsed);
         self.old_rows.lock().age(elapsed);
-        self.sorted_keys.tick();
+        self.sorted_keys.tick(self.coverage().mark.frontier());
         metrics::gauge!("sharedview_store_sorted_key_bytes").set(self.sorted_keys.bytes() as f64);
         let coverage = self.coverage();
         let frontier = coverage.mark.frontier();

@@ -3,7 +3,7 @@
 //! This is only a cache. The log does not maintain it: a [`SortedRun`] is exact at one position, and the next reader
 //! brings it up to date from the history. An order that nobody reads therefore costs nothing but its memory.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use sv_model::{Key, Order, Position, SortKey};
 
+use super::first_key_steps::FirstKeySteps;
 use super::space::Space;
 
 /// The least that a run takes, since a tree allocates a whole node for its first key.
@@ -23,6 +24,8 @@ const SMALLEST_RUN_LIMIT: usize = 2 * RUN_BYTES;
 const LONGEST_IDLE: u32 = 3600;
 /// The same for one that is kept for readers who are behind, beside a later one.
 const LONGEST_IDLE_BEHIND: u32 = 60;
+/// Groups' first keys are kept for readers who are so many ticks behind.
+const LONGEST_LATENESS: usize = 300;
 /// A run that has been read within this many ticks is shortened before it is dropped.
 const SHORTEST_IDLE: u32 = 8;
 
@@ -89,29 +92,20 @@ impl Runs {
     }
 }
 
-/// A group's first key from some point on. Most groups of a large read are asked for nothing else.
-pub struct FirstKey {
-    /// It is true for as long as this is the group's [`changed_at`](super::resident::Location::changed_at).
-    pub changed_at: Position,
-    /// The group has no key in this range. Its end is usually the first key, or the end of the order.
-    pub gap: Range<SortKey>,
-    pub read_at: u32,
-}
-
-impl FirstKey {
-    pub fn bytes(&self) -> usize {
-        size_of::<(Space, GroupKeys)>() + self.gap.start.bytes() + self.gap.end.bytes()
-    }
-}
-
 #[derive(Default)]
 pub struct GroupKeys {
-    pub first: Option<FirstKey>,
+    pub first: Option<FirstKeySteps>,
     pub runs: Arc<Mutex<Runs>>,
     /// The size of the runs when it was last looked at. It stands in for them while a reader has their lock.
     pub run_bytes: usize,
     /// How often its rows have been sorted with no run being kept.
     pub sorts: u8,
+}
+
+impl GroupKeys {
+    pub fn first_bytes(&self) -> usize {
+        self.first.as_ref().map_or(0, |first| size_of::<(Space, GroupKeys)>() + first.bytes())
+    }
 }
 
 /// The keys in one order, by their groups' spaces. A space is never used again, so the runs of a group that has been
@@ -147,6 +141,8 @@ pub struct SortedKeys {
     run_limit: AtomicUsize,
     /// The clock by which runs age. It ticks with each save.
     tick: AtomicU32,
+    /// How far the log had come at the last ticks, the newest first.
+    frontiers: Mutex<VecDeque<Position>>,
     /// One sweep runs at a time. Several would each tighten the limits, and together empty the cache.
     sweeping: Mutex<()>,
     /// How many runs are being built, and their size.
@@ -181,8 +177,17 @@ impl Drop for Sorting<'_> {
 
 impl SortedKeys {
     pub fn new(max_bytes: usize) -> SortedKeys {
-        let (orders, bytes, tick, sweeping, sorting) = Default::default();
-        SortedKeys { orders, bytes, max_bytes, run_limit: (max_bytes / 2).into(), tick, sweeping, sorting }
+        let (orders, bytes, tick, frontiers, sweeping, sorting) = Default::default();
+        SortedKeys {
+            orders,
+            bytes,
+            max_bytes,
+            run_limit: (max_bytes / 2).into(),
+            tick,
+            frontiers,
+            sweeping,
+            sorting,
+        }
     }
 
     pub fn index(&self, order: &Order) -> Arc<OrderIndex> {
@@ -222,7 +227,11 @@ impl SortedKeys {
         }
     }
 
-    pub fn tick(&self) {
+    pub fn tick(&self, frontier: Position) {
+        let mut frontiers = self.frontiers.lock();
+        frontiers.push_front(frontier);
+        frontiers.truncate(LONGEST_LATENESS + 1);
+        drop(frontiers);
         if self.tick.fetch_add(1, Relaxed).is_multiple_of(LONGEST_IDLE / 60)
             && let Some(_sweeping) = self.sweeping.try_lock()
         {
@@ -238,9 +247,12 @@ impl SortedKeys {
     fn sweep(&self, idle: u32) -> usize {
         let (now, limit, mut bytes) = (self.now(), self.run_limit(), 0);
         let (before, mut busy_bytes) = (self.bytes(), 0);
-        let mut keep = |GroupKeys { first, runs, run_bytes, .. }: &mut GroupKeys| {
-            first.take_if(|first| now.saturating_sub(first.read_at) >= idle);
-            bytes += first.as_ref().map_or(0, FirstKey::bytes);
+        let horizon = self.frontiers.lock().get(LONGEST_LATENESS.min(idle as usize)).copied();
+        let mut keep = |keys: &mut GroupKeys| {
+            keys.first.take_if(|first| now.saturating_sub(first.read_at) >= idle);
+            keys.first.iter_mut().zip(horizon).for_each(|(first, horizon)| first.trim(horizon));
+            bytes += keys.first_bytes();
+            let GroupKeys { first, runs, run_bytes, .. } = keys;
             // A reader that is sorting a large group is not waited for. It accounts for what it adds.
             let Some(mut runs) = runs.try_lock() else {
                 busy_bytes += *run_bytes;
@@ -248,7 +260,7 @@ impl SortedKeys {
             };
             // The run behind a first key that is in use will be needed when the group next changes.
             let is_first =
-                |run: &SortedRun| first.as_ref().is_some_and(|first| run.covers.contains(&first.gap.start));
+                |run: &SortedRun| first.as_ref().is_some_and(|first| run.covers.contains(&first.start));
             let newest = runs.0.iter().max_by_key(|run| run.at).filter(|_| runs.0.len() > 1);
             let newest = newest.map(|run| (run.at, run.covers.clone()));
             runs.0.retain(|run| match &newest {
@@ -306,9 +318,10 @@ mod tests {
     #[test]
     fn a_first_key_is_kept_though_its_group_has_no_run() {
         let (keys, order) = (SortedKeys::new(MAX_BYTES), Order { columns: Vec::new() });
-        let first = Some(FirstKey { changed_at: Position(1), gap: SortKey::all(), read_at: 0 });
+        let first =
+            Some(FirstKeySteps::new(SortKey::all().start, (Position(1), Position(1)), SortKey::all().end));
         keys.index(&order).lock().insert(0, GroupKeys { first, ..GroupKeys::default() });
-        keys.tick();
+        keys.tick(Position(1));
         assert_eq!(keys.index(&order).lock().len(), 1);
     }
 
@@ -317,7 +330,7 @@ mod tests {
         let keys = SortedKeys::new(MAX_BYTES);
         let runs = add(&keys, 0, MAX_BYTES / 2);
         let _reader = runs.lock();
-        keys.tick();
+        keys.tick(Position(1));
         assert_eq!(keys.bytes(), MAX_BYTES / 2);
     }
 

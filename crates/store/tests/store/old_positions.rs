@@ -223,3 +223,61 @@ async fn windows_that_read_small_groups_at_a_few_old_positions_undo_the_later_ch
     assert!(round(&[12, 6, 0]).await > 0);
     assert_eq!(round(&[0, 19, 6, 12, 0]).await, 0);
 }
+
+/// A reader who is on time has passed each position. The first rows are in a group that never changes, so only the choice of
+/// groups could need the history, which the late readers would each search from their position to its end.
+#[tokio::test(start_paused = true)]
+async fn late_readers_of_many_groups_first_rows_read_no_history() {
+    let retention = Duration::from_secs(800);
+    let (cluster, disk) = alone(Config { cache_bytes: 0, retention, ..Config::default() }).await;
+    let (database, groups) = (&cluster.database, by_a(0..3001));
+    database.write((5000..5020).map(|id| ((TABLES[0], id), Some(row(id, 3000, None, "")))));
+    let mut positions = Vec::new();
+    for round in 0..6 {
+        let task = |id| ((TABLES[0], id), Some(row(id, id, None, &format!("{}", 9 - round))));
+        positions.extend((0..3).map(|part| database.write((part * 1000..part * 1000 + 1000).map(task))));
+        bytes_of_page(&cluster, &disk, &groups, first_rows(database.head_now())).await;
+    }
+    tokio::time::sleep(retention / 4).await;
+    for at in positions.into_iter().skip(3).rev() {
+        assert_eq!(bytes_of_page(&cluster, &disk, &groups, first_rows(at)).await, 0);
+    }
+}
+
+/// With small chunks a few groups count as many, so their first keys are extended through the history in both directions.
+#[tokio::test(start_paused = true)]
+async fn first_rows_are_right_for_readers_at_any_positions_in_any_sequence() {
+    for (seed, cached_row_bytes) in (0..12).zip([0, 1 << 20].into_iter().cycle()) {
+        let (cluster, disk) =
+            alone(Config { chunk_bytes: 4 << 10, cached_row_bytes, ..Config::default() }).await;
+        let (database, groups, mut random) = (&cluster.database, by_a(0..40), SmallRng::seed_from_u64(seed));
+        let mut positions = vec![database.put(1000..1010, 0)];
+        for _ in 0..300 {
+            for _ in 0..random.random_range(0..5) {
+                let (id, payload) = (random.random_range(0..100), random.random_range(100..1000).to_string());
+                let new =
+                    random.random_bool(0.8).then(|| row(id, random.random_range(0..40), None, &payload));
+                positions.push(database.write([((TABLES[0], id), new)]));
+            }
+            let lateness = random.random_range(0..positions.len()) >> random.random_range(0..10);
+            bytes_of_page(&cluster, &disk, &groups, first_rows(positions[positions.len() - 1 - lateness]))
+                .await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cached_group_that_is_seldom_read_in_order_is_sorted_afresh_without_its_history() {
+    let retention = Duration::from_secs(800);
+    let (cluster, disk) = alone(Config { cache_bytes: 0, retention, ..Config::default() }).await;
+    let (database, groups) = (&cluster.database, by_a(1..2));
+    let at = database.put(0..20, 1);
+    for _ in 0..5 {
+        bytes_of_page(&cluster, &disk, &groups, first_rows(at)).await;
+    }
+    for id in 0..4 {
+        database.put(id..id + 1, 1);
+        tokio::time::sleep(retention / 6).await;
+    }
+    assert_eq!(bytes_of_page(&cluster, &disk, &groups, first_rows(database.head_now())).await, 0);
+}

@@ -40,6 +40,8 @@ const FEWEST_KEYS: usize = 2;
 const QUICK_WAIT: Duration = Duration::from_millis(20);
 /// The changes between a run and a read are netted in memory up to this many chunks. Beyond that the group is scanned.
 const NETTED_CHUNKS: usize = 64;
+/// Searching one segment of history for a group costs about as much as sorting so many bytes of its rows.
+const SEARCH_BYTES: u64 = 8 << 10;
 /// A cached group is sorted afresh this often before it is given a run, which takes more memory than its rows.
 const SORTS_WITHOUT_A_RUN: u8 = 3;
 /// The page ends among the copies of a row, which each of its groups has, once they come to this size.
@@ -69,6 +71,10 @@ pub struct OrderedRead<'a> {
     range: &'a OrderedRange,
     index: Arc<OrderIndex>,
     catalog: Arc<Catalog>,
+    /// The last position at which the values of one of the order's columns changed without being streamed. Keys from
+    /// before it mix migrated rows with unmigrated history, and no later change would put that right. Whoever asked
+    /// for such keys discards the answer, on hearing of the migration.
+    migrated_at: Position,
     may_be_slow: bool,
     scanned_bytes: usize,
 }
@@ -83,8 +89,23 @@ impl<'a> OrderedRead<'a> {
         let footprint = Footprint::of(&read.groups);
         let catalog = replica.check_history(&footprint, at)?.catalog.clone();
         let index = replica.sorted_keys.index(&range.order);
-        let page =
-            OrderedRead { replica, read, at, range, index, catalog, may_be_slow, scanned_bytes: 0 }.page();
+        let migrated_at = read.groups.first().map_or(Position(0), |group| {
+            let table = table_of(&catalog, group);
+            let columns = range.order.columns.iter().filter_map(|it| table.column(it.slot));
+            columns.map(|column| column.schema_version).fold(table.schema_version, Position::max)
+        });
+        let page = OrderedRead {
+            replica,
+            read,
+            at,
+            range,
+            index,
+            catalog,
+            migrated_at,
+            may_be_slow,
+            scanned_bytes: 0,
+        }
+        .page();
         replica.check_history(&footprint, at)?;
         replica.check_migrations(read)?;
         match page {
@@ -178,7 +199,8 @@ impl<'a> OrderedRead<'a> {
             if expected < *first && locations.len() > 1 {
                 self.remember(&locations[group], keys.start.clone()..first.clone());
             }
-            if chosen.len() >= 2 * count || added_bytes > room {
+            if chosen.len() >= 2 * count || (known + 1..=chosen.len()).contains(&count) || added_bytes > room
+            {
                 keys.end = keep_first(&mut chosen, &mut count, room).unwrap_or(keys.end);
                 added_bytes = 0;
             }
@@ -270,7 +292,7 @@ impl<'a> OrderedRead<'a> {
     ) -> Result<Option<Vec<(SortKey, Key)>>, Stop> {
         let group = &self.read.groups[group];
         let Some(cached) = self.replica.resident.cached(group, Versions::clone) else { return Ok(None) };
-        let (mut found, table) = (Vec::new(), self.table_of(group).clone());
+        let (mut found, table) = (Vec::new(), table_of(&self.catalog, group).clone());
         metrics::counter!("sharedview_store_sorts_total").increment(1);
         let rows = match cached.reaches(self.at) {
             true => Vec::from_iter(cached.rows_at(self.at)?.into_iter().map(|(_, row)| row)),
@@ -296,8 +318,7 @@ impl<'a> OrderedRead<'a> {
         (group, location): (&Group, &Location),
         (from, count): (&SortKey, usize),
     ) -> Result<(&'r SortedRun, NetChanges), Stop> {
-        let migrated_at = self.order_migrated_at(group);
-        runs.retain(|run| run.at >= migrated_at);
+        runs.retain(|run| run.at >= self.migrated_at);
         let covering = runs.iter().enumerate().filter(|(_, run)| run.covers.contains(from));
         let nearest = covering.min_by_key(|(_, run)| run.at.0.abs_diff(self.at.0)).map(|(place, _)| place);
         let changes = match nearest {
@@ -335,20 +356,8 @@ impl<'a> OrderedRead<'a> {
         Ok((run, changes))
     }
 
-    /// The last position at which the values of one of the order's columns changed without being streamed. A run from
-    /// before it mixes migrated rows with unmigrated history, and no later change would put that right. Whoever asked
-    /// for such a run discards the answer, on hearing of the migration.
-    fn order_migrated_at(&self, group: &Group) -> Position {
-        let table = self.table_of(group);
-        let columns = self.range.order.columns.iter().filter_map(|it| table.column(it.slot));
-        columns.map(|column| column.schema_version).fold(table.schema_version, Position::max)
-    }
-
-    fn table_of(&self, group: &Group) -> &Arc<Table> {
-        &self.catalog.tables[&self.catalog.arrangements[&group.arrangement].0.table]
-    }
-
-    /// The group's changes between a run's position and the read's. It is `None` if they are gone, or too many.
+    /// The group's changes between a run's position and the read's. It is `None` if they are gone or too many, or if
+    /// sorting the rows that memory has is quicker than finding them.
     fn changes_between(
         &mut self,
         run_at: Position,
@@ -363,7 +372,11 @@ impl<'a> OrderedRead<'a> {
         }
         let (replica, catalog, groups) = (self.replica, self.catalog.clone(), std::slice::from_ref(group));
         let has_history = || replica.check_history(&Footprint::of(groups), after).is_ok();
-        if !has_history() {
+        let is_far =
+            replica.history.sealed_between(after, through) as u64 > 1 + location.bytes / SEARCH_BYTES;
+        if is_far && replica.resident.cached(group, |cached| cached.reaches(self.at)) == Some(true)
+            || !has_history()
+        {
             return Ok(None);
         }
         // To go forwards, it is never worth reading more history than the group has rows.
@@ -397,7 +410,7 @@ impl<'a> OrderedRead<'a> {
     /// It keeps the `count` that the read needs even if the cache is short of memory, or the read would scan it again.
     fn sort(&mut self, group: &Group, from: &SortKey, count: usize) -> Result<SortedRun, Stop> {
         let (replica, mut run) = (self.replica, SortedRun::new(self.at));
-        let (table, mut sorting) = (self.table_of(group).clone(), replica.sorted_keys.begin_sort());
+        let (table, mut sorting) = (table_of(&self.catalog, group).clone(), replica.sorted_keys.begin_sort());
         let mut scan = self.scan_of(group);
         metrics::counter!("sharedview_store_sorts_total").increment(1);
         loop {
@@ -499,6 +512,10 @@ fn keep_first(chosen: &mut Vec<Choice>, count: &mut usize, room: usize) -> Optio
     *count = kept;
     chosen.retain(|(key, ..)| *key < end);
     Some(end)
+}
+
+fn table_of<'a>(catalog: &'a Catalog, group: &Group) -> &'a Arc<Table> {
+    &catalog.tables[&catalog.arrangements[&group.arrangement].0.table]
 }
 
 fn unsortable(error: sv_model::EvalError) -> StoreError {
