@@ -21,7 +21,7 @@ mod twins;
 pub mod wire;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -62,6 +62,7 @@ pub struct Cluster {
     /// The budget for hedged reads. See `HEDGE_COST` in `sharded`.
     credits: AtomicU32,
     health_checks: AtomicUsize,
+    calls_with_tabs: AtomicU64,
     /// For each priority, the bytes that are left for large parts of reads. See `Seat` in `sharded`.
     seats: [Semaphore; Priority::ALL.len()],
 }
@@ -75,17 +76,19 @@ impl Cluster {
             transport,
             credits: sharded::MOST_CREDITS.into(),
             health_checks: 0.into(),
+            calls_with_tabs: 0.into(),
             seats,
         }
     }
 
     fn call(&self, to: &Announcement, mut request: NodeRequest) -> Replies {
-        let tab = request.tab().cloned();
-        let replies = self.counted(to.id, self.transport.call(to, request));
-        match tab {
-            Some(tab) => charges::collect(replies, tab),
-            None => replies,
-        }
+        let priority = request.priority();
+        let Some(tab) = request.tab() else { return self.counted(to.id, self.transport.call(to, request)) };
+        let call = self.id.score(self.calls_with_tabs.fetch_add(1, Relaxed));
+        tab.call = Some(call);
+        let (tab, transport, node) = (tab.clone(), self.transport.clone(), to.clone());
+        let withdraw = move || transport.call(&node, NodeRequest::Withdraw { call, priority });
+        charges::collect(self.counted(to.id, self.transport.call(to, request)), tab, Box::new(withdraw))
     }
 
     /// Counts a call, and suspects the node if it fails.

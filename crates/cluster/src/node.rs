@@ -47,6 +47,7 @@ pub struct ClusterNode {
     failed_at: Mutex<Option<Instant>>,
     /// How often it has failed lately, and when it was last seen to be failing.
     failures: Mutex<Option<(u32, Instant)>>,
+    open_reads: charges::OpenReads,
 }
 
 impl ClusterNode {
@@ -69,6 +70,7 @@ impl ClusterNode {
             leaving: AtomicBool::new(false),
             failed_at: Mutex::default(),
             failures: Mutex::default(),
+            open_reads: charges::OpenReads::default(),
         }
     }
 
@@ -121,11 +123,21 @@ impl ClusterNode {
     /// deliver to every node's roster, including this node's own.
     pub async fn run(&self, announce: impl Fn(&Announcement)) {
         let (mut announced, mut kept) = (None::<(Announcement, Instant)>, None);
+        let mut cut_off_at = None::<Instant>;
         loop {
             let now = self.announcement();
+            // In a zone that is cut off, a store could do nothing with the others' shards but take longer to catch up.
+            let is_cut_off = self.roster.misses_most_stores() && {
+                let status = self.store.as_ref().map(|store| store.status());
+                if status.is_some_and(|status| status.silent && !status.kept.is_empty()) {
+                    cut_off_at = Some(Instant::now());
+                }
+                cut_off_at.is_some_and(|at| at.elapsed() < ABSENT)
+            };
             if let (Some(store), Some(holdings)) = (&self.store, now.shards)
                 // What a failed store announces would make it discard history that no other node may have.
                 && self.failed_at.lock().is_none()
+                && !is_cut_off
                 && self.roster.is_settled()
                 && self.roster.member(self.id).is_some_and(|(_, silent)| !silent)
             {
@@ -193,8 +205,16 @@ impl ClusterNode {
             position.map_or_else(NodeReply::IngestFailed, NodeReply::Position)
         };
         match (request, &self.store, self.ingest()) {
-            (NodeRequest::Read(read), Some(store), _) => page(store.read(read).await),
-            (NodeRequest::ReadResident(read), Some(store), _) => page(store.read_resident(read).await),
+            (NodeRequest::Read(read), Some(store), _) => {
+                page(self.open_reads.unless_withdrawn(read, |read| store.read(read)).await)
+            }
+            (NodeRequest::ReadResident(read), Some(store), _) => {
+                page(self.open_reads.unless_withdrawn(read, |read| store.read_resident(read)).await)
+            }
+            (NodeRequest::Withdraw { call, .. }, ..) => {
+                self.open_reads.withdraw(call);
+                NodeReply::Withdrawn
+            }
             (NodeRequest::CommitTimes(read), Some(store), _) => {
                 store.commit_times(read).await.map_or_else(NodeReply::StoreFailed, NodeReply::CommitTimes)
             }

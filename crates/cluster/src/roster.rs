@@ -19,6 +19,9 @@ const DEFAULT_COPIES: u8 = 2;
 const QUIET: Duration = Duration::from_millis(1200);
 /// When a node has been silent this long, its shards are copied elsewhere.
 pub(crate) const ABSENT: Duration = Duration::from_secs(5);
+/// A shard that still has owners in two zones waits this many times the roster's patience for its others to come back. The
+/// nodes that are left have the reads of those that are away, and no capacity for copying.
+const PATIENCES_WITH_TWO_COPIES: u32 = 10;
 /// After a call to a node fails or is slow, the node is asked last for this long, and then until its next
 /// announcement.
 const PENALTY: Duration = Duration::from_secs(1);
@@ -47,6 +50,8 @@ struct RosterState {
     /// When an announcement last came that was signed with another secret.
     last_stranger: Option<Instant>,
     nodes: BTreeMap<NodeId, RosterEntry>,
+    /// The store nodes that are absent or leaving, or were when they were forgotten.
+    away: BTreeMap<NodeId, Away>,
     /// The member list as it was last read.
     listed: Option<BTreeSet<NodeId>>,
     /// Every shard that some node has ever said that it keeps.
@@ -59,6 +64,39 @@ impl RosterState {
     fn has_member_list(&self) -> bool {
         self.listed.as_ref().is_some_and(|listed| !listed.is_empty())
     }
+
+    /// Brings `away` up to date after an announcement, and returns whether some node is no longer expected.
+    fn note_absences(&mut self, heard: &Announcement, longest: Duration) -> bool {
+        let RosterState { clock, nodes, away, .. } = self;
+        for (id, node) in nodes.iter().filter(|(_, node)| node.member.shards.is_some()) {
+            if node.is_staying() {
+                away.remove(id);
+            } else {
+                away.entry(*id).or_insert(Away {
+                    member: node.member.clone(),
+                    since: *clock,
+                    is_expected: true,
+                });
+            }
+        }
+        let mut has_changed = false;
+        away.retain(|id, Away { member, since, is_expected }| {
+            let is_replaced = heard.shards.is_some() && heard.address == member.address && heard.id != *id;
+            if *is_expected && (*clock - *since > longest || is_replaced) {
+                (*is_expected, has_changed) = (false, true);
+            }
+            *is_expected || nodes.contains_key(id)
+        });
+        has_changed
+    }
+}
+
+struct Away {
+    member: MemberInfo,
+    /// The `clock` when it went.
+    since: Duration,
+    /// Whether it keeps its place among the owners of the shards that can do without it.
+    is_expected: bool,
 }
 
 struct RosterEntry {
@@ -76,6 +114,10 @@ struct RosterEntry {
 }
 
 impl RosterEntry {
+    fn is_staying(&self) -> bool {
+        self.liveness != Liveness::Absent && !self.member.leaving
+    }
+
     fn is_a_region_beyond(&self, round_trip: Option<Duration>) -> bool {
         self.round_trip.zip(round_trip).is_some_and(|(own, other)| own > other + ANOTHER_REGION)
     }
@@ -109,9 +151,9 @@ pub struct Placement {
 }
 
 pub struct ShardHolders {
-    /// The nodes to which the shard belongs.
+    /// The nodes to which the shard belongs, less those that are away and are expected back.
     pub owners: Vec<MemberInfo>,
-    /// The owners and every other node that may have some of it, in the order to ask them.
+    /// Every node that may have some of it, in the order to ask them.
     pub holders: Vec<MemberInfo>,
     /// How many of the holders have announced themselves lately. They come first.
     pub awake: usize,
@@ -160,7 +202,7 @@ impl Roster {
 
     pub fn hear(&self, announcement: Announcement) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let RosterState { clock, last_heard, nodes, covered, placement, .. } = &mut *state;
+        let RosterState { clock, last_heard, nodes, covered, .. } = &mut *state;
         *clock += last_heard.replace(now).map_or(Duration::ZERO, |last| (now - last).min(ANNOUNCE_EVERY));
 
         if let Some(holdings) = announcement.shards.filter(|_| *covered != ShardSet::ALL) {
@@ -199,8 +241,8 @@ impl Roster {
             }
             !gone
         });
-        if changed {
-            *placement = None;
+        if state.note_absences(&member, PATIENCES_WITH_TWO_COPIES * self.patience) || changed {
+            state.placement = None;
             self.changed.notify_waiters();
         }
     }
@@ -295,6 +337,14 @@ impl Roster {
         self.state.lock().last_heard.is_none_or(|heard| heard.elapsed() > QUIET)
     }
 
+    /// Whether most of the store nodes have gone silent, as they all seem to from a zone that is cut off.
+    pub(crate) fn misses_most_stores(&self) -> bool {
+        let state = self.state.lock();
+        let stores = state.nodes.values().filter(|node| node.member.shards.is_some());
+        let forgotten = state.away.keys().filter(|id| !state.nodes.contains_key(id)).count();
+        2 * stores.clone().filter(|node| node.liveness < Liveness::Quiet).count() < stores.count() + forgotten
+    }
+
     /// The node, and whether it has gone silent.
     pub fn member(&self, id: NodeId) -> Option<(MemberInfo, bool)> {
         self.state.lock().nodes.get(&id).map(|node| (node.member.clone(), node.liveness >= Liveness::Quiet))
@@ -378,28 +428,49 @@ impl Roster {
     }
 
     pub fn placement(&self) -> Arc<Placement> {
-        let RosterState { nodes, placement, .. } = &mut *self.state.lock();
+        let RosterState { nodes, away, placement, .. } = &mut *self.state.lock();
         let place = || {
             let stores = Vec::from_iter(nodes.values().filter(|node| node.member.shards.is_some()));
             let wanted = stores.iter().map(|node| node.member.copies.unwrap_or(DEFAULT_COPIES));
             let copies = wanted.max().unwrap_or(DEFAULT_COPIES).max(1).into();
-            let shards = Shard::all().map(|shard| self.holders(stores.clone(), copies, shard)).collect();
+            let expected = Vec::from_iter(away.values().filter(|it| it.is_expected).map(|it| &it.member));
+            let holders = |shard| self.holders(stores.clone(), &expected, copies, shard);
+            let shards = Shard::all().map(holders).collect();
             Arc::new(Placement { shards, copies })
         };
         placement.get_or_insert_with(place).clone()
     }
 
-    fn holders(&self, mut ranked: Vec<&RosterEntry>, copies: usize, shard: Shard) -> ShardHolders {
-        ranked.sort_by_cached_key(|node| std::cmp::Reverse(node.member.id.score(shard.0.into())));
-        let staying = ranked.iter().filter(|node| node.liveness != Liveness::Absent && !node.member.leaving);
-        let owners = spread_over_zones(staying.map(|node| &node.member), copies);
+    fn holders(
+        &self,
+        mut ranked: Vec<&RosterEntry>,
+        expected: &[&MemberInfo],
+        copies: usize,
+        shard: Shard,
+    ) -> ShardHolders {
+        let rank = |member: &MemberInfo| std::cmp::Reverse(member.id.score(shard.0.into()));
+        ranked.sort_by_cached_key(|node| rank(&node.member));
+        let staying = ranked.iter().filter(|node| node.is_staying()).map(|node| &node.member);
+        let mut all = Vec::from_iter(staying.clone().chain(expected.iter().copied()));
+        all.sort_by_key(|member| rank(member));
+        let mut owners = spread_over_zones(all.into_iter(), copies);
+        owners.retain(|owner| expected.iter().all(|away| away.id != owner.id));
+        if !owners.iter().skip(1).any(|other| other.zone.is_none() || other.zone != owners[0].zone) {
+            owners = spread_over_zones(staying, copies);
+        }
+        // A node that started during an absence does not know of it, and takes others for owners who never will be.
+        let is_complete =
+            |node: &&&RosterEntry| node.liveness < Liveness::Quiet && node.member.holds(shard).1;
+        let is_safe = ranked.iter().filter(is_complete).count() >= 2;
         ranked.retain(|node| {
-            node.member.holds(shard).0 || owners.iter().any(|owner| owner.id == node.member.id)
+            node.member.holds(shard).0 || !is_safe && owners.iter().any(|owner| owner.id == node.member.id)
         });
         let nearest = ranked.iter().filter_map(|node| node.round_trip).min();
         ranked.sort_by_key(|node| {
             let distance = (!self.is_near(&node.member), node.is_a_region_beyond(nearest));
-            (node.liveness, !node.member.holds(shard).1, node.member.leaving, distance)
+            // A copy that is slow is still better than one that is replaying the log, or copying the shard.
+            let (silence, is_complete) = (node.liveness.max(Liveness::Suspected), node.member.holds(shard).1);
+            (silence, !is_complete, node.liveness, node.member.leaving, distance)
         });
         let awake = ranked.partition_point(|node| node.liveness < Liveness::Quiet);
         let holders: Vec<_> = ranked.iter().map(|node| node.member.clone()).collect();

@@ -62,6 +62,11 @@ pub enum NodeRequest {
     Hears,
     /// Asks the node to call that one.
     Reaches(NodeId),
+    /// Says that nobody waits for the page of a read any more. Its [call](Tab::call) stays open for its charges.
+    Withdraw {
+        call: u64,
+        priority: Priority,
+    },
 }
 
 impl NodeRequest {
@@ -92,6 +97,7 @@ impl NodeRequest {
         match self {
             NodeRequest::Read(read) | NodeRequest::ReadResident(read) => read.priority,
             NodeRequest::Fill(fill) => fill.priority,
+            NodeRequest::Withdraw { priority, .. } => *priority,
             NodeRequest::CommitTimes(_) | NodeRequest::ChangeShapes(_) | NodeRequest::Describe(_) => {
                 Priority::Resume
             }
@@ -144,6 +150,7 @@ pub enum NodeReply {
     Hears(Option<Vec<NodeId>>),
     /// It is `None` if the node does not know that one.
     Reaches(Option<bool>),
+    Withdrawn,
 }
 
 /// What a node that takes calls tells everyone about itself, twice a second.

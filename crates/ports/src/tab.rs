@@ -12,7 +12,11 @@ use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 #[derive(Clone)]
-pub struct Tab(Arc<Terms<dyn Fn(u64) + Send + Sync>>);
+pub struct Tab {
+    terms: Arc<Terms<dyn Fn(u64) + Send + Sync>>,
+    /// Names the call between nodes that carries this clone, so that its caller can withdraw it.
+    pub call: Option<u64>,
+}
 
 struct Terms<Charge: ?Sized> {
     /// It is zero once it has been forfeited.
@@ -28,12 +32,12 @@ impl Tab {
 
     /// A tab that is charged so many bytes if it is [forfeited](Tab::forfeit).
     pub fn with_deposit(bytes: u64, charge: impl Fn(u64) + Send + Sync + 'static) -> Tab {
-        Tab(Arc::new(Terms { deposit: bytes.into(), charge }))
+        Tab { terms: Arc::new(Terms { deposit: bytes.into(), charge }), call: None }
     }
 
     /// Charges the deposit, at most once, in place of what a node has read and can no longer report.
     pub fn forfeit(&self) {
-        self.charge(self.0.deposit.swap(0, Ordering::Relaxed));
+        self.charge(self.terms.deposit.swap(0, Ordering::Relaxed));
     }
 
     /// A new tab, and a stream of what is charged to it. The stream ends once every clone has been dropped.
@@ -44,13 +48,13 @@ impl Tab {
 
     pub fn charge(&self, bytes: u64) {
         if bytes > 0 {
-            (self.0.charge)(bytes);
+            (self.terms.charge)(bytes);
         }
     }
 
     /// Whether the two are clones of one tab.
     pub fn is(&self, other: &Tab) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        Arc::ptr_eq(&self.terms, &other.terms)
     }
 
     /// Takes the charges that have been made so far, and returns their sum.
@@ -67,15 +71,23 @@ impl fmt::Debug for Tab {
     }
 }
 
-/// Only the fact that there is a tab crosses the network. The receiver puts one of its own in its place.
+/// Only the fact that there is a tab crosses the network, and its call. The receiver puts one of its own in its place.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum SentTab {
+    Plain(bool),
+    OfCall(u64),
+}
+
 impl Serialize for Tab {
     fn serialize<S: Serializer>(&self, output: S) -> Result<S::Ok, S::Error> {
-        output.serialize_bool(true)
+        self.call.map_or(SentTab::Plain(true), SentTab::OfCall).serialize(output)
     }
 }
 
 impl<'de> Deserialize<'de> for Tab {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Tab, D::Error> {
-        bool::deserialize(input).map(|_| Tab::new(drop))
+        let call = if let SentTab::OfCall(call) = SentTab::deserialize(input)? { Some(call) } else { None };
+        Ok(Tab { call, ..Tab::new(drop) })
     }
 }

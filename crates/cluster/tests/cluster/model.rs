@@ -183,6 +183,8 @@ pub struct CopyState {
     /// If set, it is the answer to every read.
     pub refusal: Option<StoreError>,
     pub reads: usize,
+    /// The reads that were not cancelled.
+    pub answers: usize,
     pub fills: usize,
     /// If set, each row of over a megabyte that it has given has a clone.
     pub large_rows: Option<Arc<()>>,
@@ -229,7 +231,20 @@ impl Store for ModelCopy {
             state.fills += usize::from(state.cold) * read.groups.len();
             (state.delay, state.complete, state.lost)
         };
+        // As in a real store, a fill goes on and is charged for even if its read is cancelled.
+        let (is_reading, has_ended) = tokio::sync::oneshot::channel();
+        if let Some(tab) = read.tab.clone().filter(|_| !delay.is_zero()) {
+            let (fill, bytes) = (tokio::time::sleep(delay), self.state.lock().filled_bytes);
+            tokio::spawn(async move {
+                if has_ended.await.is_err() {
+                    fill.await;
+                    tab.charge(bytes);
+                }
+            });
+        }
         tokio::time::sleep(delay).await;
+        _ = is_reading.send(());
+        self.state.lock().answers += 1;
         if let Some(refusal) = self.state.lock().refusal.clone() {
             return Err(refusal);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use sv_ports::{Priority, Read, ShardSet, Store};
+use sv_ports::{Priority, Read, ShardSet, Store, Tab};
 use tokio::time::{Instant, sleep};
 
 use crate::model::*;
@@ -70,4 +70,17 @@ async fn a_copy_that_failed_when_the_first_went_silent_is_asked_again_once_that_
     };
     let (took, reads) = read_from_a_fitful_node(100 * SECOND, lacking_at_first).await;
     assert_eq!((took.as_secs(), reads), (20, [1, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_with_a_tab_ends_at_the_store_when_its_reader_leaves() {
+    let (world, copies, cluster) = World::with_stores(1).await;
+    copies[0].state.lock().delay = 2 * SECOND;
+    copies[0].state.lock().filled_bytes = 1;
+    let (tab, mut charges) = Tab::open();
+    let read = || cluster.read(Read { tab: Some(tab.clone()), ..world.everything() });
+    let (left, stayed) = join(tokio::time::timeout(SECOND, read()), read()).await;
+    sleep(SECOND).await;
+    assert!(left.is_err() && stayed.is_ok());
+    assert_eq!((copies[0].state.lock().answers, Tab::take_sum(&mut charges)), (1, 2));
 }
