@@ -36,7 +36,9 @@ pub use outage::Outage;
 pub use pace::Pace;
 pub use relay::{Relay, Relays};
 pub use room::{Reserved, Reserving, Room};
-pub use shard::{CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash};
+pub use shard::{
+    CopyStatus, NoPeers, NodeId, Peers, SHARDS, Shard, ShardSet, StoreCopy, group_hash, hash_of_key,
+};
 pub use single_flight::{SharedReading, SingleFlight};
 pub use source::{
     CatalogEvent, Finding, HeldStream, IncarnationStart, KeysToRead, Kinship, OpenedSource, ReplicatedTime,

@@ -37,7 +37,13 @@ impl Shard {
 
 /// Disks and every node's routing depend on this, so it can never change.
 pub fn group_hash(group: &Group) -> u64 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(group.key.encoded(), group.arrangement.0)
+    hash_of_key(group.arrangement, group.key.encoded())
+}
+
+/// The [`group_hash`] of the group that has an encoded key.
+#[inline]
+pub fn hash_of_key(arrangement: sv_model::ArrangementId, key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(key, arrangement.0)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

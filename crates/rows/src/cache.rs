@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use crate::fill::Fills;
 use crate::group::Cached;
 use crate::memory::{Demand, Memory};
+use crate::moves::Moves;
 use crate::pages;
 use crate::register::Groups;
 use crate::sieve::Sieve;
@@ -41,6 +42,7 @@ pub struct RowCache {
 
 struct Shared {
     fills: Arc<Fills>,
+    moves: Moves,
     /// Only the writer takes it.
     sweep: Mutex<Sweep>,
     /// The reads that were answered here, and the others.
@@ -53,8 +55,12 @@ impl RowCache {
         let fills = Fills::new(store, Groups::new(Memory::new(&config.account, config.limit_bytes)));
         let reads =
             ["memory", "store"].map(|from| metrics::counter!("sharedview_group_reads_total", "from" => from));
-        let shared =
-            Shared { fills: Arc::new(fills), sweep: Mutex::new(Sweep::new(config.retention)), reads };
+        let shared = Shared {
+            fills: Arc::new(fills),
+            moves: Moves::default(),
+            sweep: Mutex::new(Sweep::new(config.retention)),
+            reads,
+        };
         RowCache { shared: Arc::new(shared), fuel: None }
     }
 
@@ -75,6 +81,7 @@ impl RowCache {
         let mut sweep = self.shared.sweep.lock();
         self.groups().follow(batch);
         sweep.run_if_due(self.groups());
+        self.shared.moves.expire();
     }
 
     /// What it has charged to the account.
@@ -131,6 +138,33 @@ impl RowCache {
         Ok(None)
     }
 
+    /// Has the store answer a read. Returns whether it had to be asked.
+    async fn pass_on(&self, read: Read) -> Result<(Page, bool), StoreError> {
+        let store = &self.shared.fills.store;
+        if matches!(read.want, Want::Changes { .. })
+            && let Some(changed) = self.groups().changed(&read)
+        {
+            if changed.is_empty() {
+                return Ok((Page::default(), false));
+            }
+            let groups = changed.iter().map(|index| read.groups[*index as usize].clone()).collect();
+            let mut page = store.read(read.of_groups(groups, read.limit_bytes)).await?;
+            for group in page.items.iter_mut().map(|item| &mut item.group).chain(&mut page.filtered_out) {
+                *group = changed[*group as usize];
+            }
+            return Ok((page, true));
+        }
+        // Its table has then had no migration that one reader has heard of and another has not.
+        let is_alike_for_all = || {
+            let register = self.groups().register.lock();
+            read.heard <= register.frontier && register.suits(&read)
+        };
+        if read.priority == Priority::Move && read.tab.is_none() && is_alike_for_all() {
+            return self.shared.moves.read(store, read).await;
+        }
+        Ok((store.read(read).await?, true))
+    }
+
     async fn page(&self, read: &Read, groups: &[Arc<Cached>]) -> Option<Page> {
         let filter = read.filter.as_deref().zip(groups.first());
         let question = Question {
@@ -162,11 +196,11 @@ impl Store for RowCache {
     async fn read(&self, read: Read) -> Result<Page, StoreError> {
         let mut filled_bytes = 0;
         let answer = self.answer(&read, &mut filled_bytes).await?;
-        self.shared.reads[usize::from(answer.is_none())].increment(1);
-        let mut page = match answer {
-            Some(page) => page,
-            None => self.shared.fills.store.read(read).await?,
+        let (mut page, was_asked) = match answer {
+            Some(page) => (page, false),
+            None => self.pass_on(read).await?,
         };
+        self.shared.reads[usize::from(was_asked)].increment(1);
         page.filled_bytes = page.filled_bytes.saturating_add(filled_bytes);
         Ok(page)
     }

@@ -26,6 +26,9 @@ use crate::underway::{Doing, Underway};
 /// Fills outlive their readers, and so the readers' turns do not bound them. Fewer may go on past their first page.
 const MOST_FILLS: usize = 256;
 const MOST_LONG_FILLS: usize = 8;
+/// Ordered reads may begin so many more. The store would otherwise sort all of such a read's groups, cached or not, and again for
+/// the next reader. That would happen only while it is slow, and make it slower.
+const MOST_FILLS_FOR_ORDERS: usize = 2048;
 /// A read that has been lost does not keep its groups from being filled for longer than this.
 const PAGE_TIME: Duration = Duration::from_secs(60);
 /// A move does not wait for so long.
@@ -38,6 +41,7 @@ pub(crate) struct Fills {
     pub groups: Groups,
     runtime: Handle,
     turns: Arc<Semaphore>,
+    turns_for_orders: Arc<Semaphore>,
     long_turns: Semaphore,
     /// The hashes of the groups that a plain first sync has read since a time, and in the period before it.
     seen: Mutex<(Instant, [HashSet<u64, FixedState>; 2])>,
@@ -99,7 +103,8 @@ impl Fills {
     pub fn new(store: Arc<dyn Store>, groups: Groups) -> Fills {
         let (turns, long_turns) = (Arc::new(Semaphore::new(MOST_FILLS)), Semaphore::new(MOST_LONG_FILLS));
         let seen = Mutex::new((Instant::now(), Default::default()));
-        Fills { store, groups, runtime: Handle::current(), turns, long_turns, seen }
+        let turns_for_orders = Arc::new(Semaphore::new(MOST_FILLS_FOR_ORDERS));
+        Fills { store, groups, runtime: Handle::current(), turns, turns_for_orders, long_turns, seen }
     }
 
     /// It is `None` if the read should go to the store.
@@ -144,7 +149,10 @@ impl Fills {
             && self.groups.memory.has_room(demand)
             && self.is_wanted(read, demand, &new))
         .then_some(())?;
-        let (turn, doing) = (self.turns.clone().try_acquire_owned().ok()?, Doing::begin());
+        let turns = [&self.turns]
+            .into_iter()
+            .chain(matches!(read.want, Want::Ordered { .. }).then_some(&self.turns_for_orders));
+        let (turn, doing) = (turns.flat_map(|it| it.clone().try_acquire_owned()).next()?, Doing::begin());
         let (mut rowless, mut short, mut through) = (Vec::new(), Vec::new(), from);
         let size = (read.priority, lacking.len() as u16);
         for (group, cached) in lacking {

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use sv_limits::Charge;
 use sv_model::{Group, KeySpec, Position, Priority, Row, SourceHistory, Table, Want, Xid};
-use sv_ports::Read;
+use sv_ports::{Read, group_hash};
 use tokio::time::Instant;
 
 use crate::memory::{ARC_BYTES, Demand, Memory, SHARING_BYTES};
 use crate::rows::Rows;
 use crate::sorted::By;
+use crate::traces::Traces;
 use crate::underway::Underway;
 use crate::wide_rows::WideRows;
 
@@ -29,6 +30,9 @@ pub(crate) struct Arranged {
     pub table: Arc<Table>,
     pub by: KeySpec,
     pub by_primary_key: Arc<By>,
+    pub traces: Arc<Traces>,
+    /// The traces have its changes after this position.
+    traced_since: Position,
     wide_rows: WideRows,
     /// The writer has given its groups all the changes up to this position.
     frontier: AtomicU64,
@@ -36,10 +40,31 @@ pub(crate) struct Arranged {
 }
 
 impl Arranged {
-    pub fn new(history: SourceHistory, table: Arc<Table>, by: KeySpec, frontier: Position) -> Arranged {
+    pub fn new(
+        history: SourceHistory,
+        table: Arc<Table>,
+        by: KeySpec,
+        frontier: Position,
+        (traces, traced_since): (Arc<Traces>, Position),
+    ) -> Arranged {
         let by_primary_key = Arc::new(By::PrimaryKey(table.clone()));
         let (wide_rows, has_ended) = Default::default();
-        Arranged { history, table, by, by_primary_key, wide_rows, frontier: frontier.0.into(), has_ended }
+        Arranged {
+            history,
+            table,
+            by,
+            by_primary_key,
+            traces,
+            traced_since,
+            wide_rows,
+            frontier: frontier.0.into(),
+            has_ended,
+        }
+    }
+
+    /// One of its groups has had no change after this position, as far as the writer has applied the log.
+    pub fn quiet_since(&self, group: &Group) -> Position {
+        self.traces.changed_at(group_hash(group)).max(self.traced_since)
     }
 
     /// See [`WideRows::keep`].
@@ -152,7 +177,7 @@ impl Cached {
     pub fn new(
         group: Group,
         arranged: Arc<Arranged>,
-        since: Position,
+        (since, added_at): (Position, Position),
         demand: Demand,
         memory: &Memory,
     ) -> Option<Cached> {
@@ -171,12 +196,13 @@ impl Cached {
             fill_size: (Priority::Background, 0),
             indexing: Underway::default(),
             read_at: Instant::now(),
-            earliest_read: Some(since),
+            earliest_read: Some(added_at),
             unread_bytes: 0,
             charge: memory.reserve(demand, fixed_bytes)?,
             fixed_bytes,
         };
-        Some(Cached { group, arranged, added_at: since, added: Instant::now(), state: Mutex::new(state) })
+        arranged.traces.count(group_hash(&group), 1);
+        Some(Cached { group, arranged, added_at, added: Instant::now(), state: Mutex::new(state) })
     }
 
     /// Whether the state, which is this group's, has all that the read needs.
@@ -185,6 +211,12 @@ impl Cached {
         (state.phase == Phase::Followed && state.since <= from)
             && (state.rows.is_some() || matches!(read.want, Want::Changes { .. }))
             && self.arranged.reaches(read.history, through)
+    }
+}
+
+impl Drop for Cached {
+    fn drop(&mut self) {
+        self.arranged.traces.count(group_hash(&self.group), -1);
     }
 }
 

@@ -10,6 +10,9 @@
 //! | A reader | It applies a group's last few changes to the rows, takes a [view](view) of them, and makes a [page](pages) with no lock held. |
 //! | A [fill](fill) | It is a task that fetches the groups which a reader lacks. |
 //!
+//! A read that the cache cannot answer goes to the store, less the groups that the [traces](traces) show to have no changes.
+//! Workers share the reads of their [moves](moves).
+//!
 //! Rows are kept in short blocks that never change. So a change replaces one block of the [slab](slab) and one of each
 //! [order](sorted), however large its group is, and a reader's rows are slices of the blocks.
 
@@ -19,6 +22,7 @@ mod group;
 mod look_up;
 mod memory;
 mod merge;
+mod moves;
 mod pages;
 mod register;
 mod rows;
@@ -27,6 +31,7 @@ mod slab;
 mod sorted;
 mod steps;
 mod sweep;
+mod traces;
 mod underway;
 mod view;
 mod wide_rows;

@@ -21,6 +21,9 @@ const OCCASIONAL_BYTES: usize = 1 << 30;
 /// The most that one fill fetches, and so the largest group.
 const FILL_BYTES: usize = 256 << 20;
 const PAGE_BYTES: usize = 1 << 20;
+/// The [traces](crate::traces) take one part in so many of the limit, and at most so many bytes.
+const TRACES_FRACTION: usize = 2048;
+const TRACES_BYTES: usize = 4 << 20;
 /// Changes are kept for long while they take less than this, or less than a quarter of the cache.
 const FREE_HISTORY_BYTES: usize = 64 << 20;
 
@@ -57,6 +60,12 @@ impl Memory {
 
     pub fn reserve_for_change(&self, bytes: usize) -> Option<Charge> {
         self.history.reserve(Class::Cache, bytes).ok()
+    }
+
+    /// Their size is fixed, so they are charged to the process and not among the groups.
+    pub fn reserve_for_traces(&self) -> Option<(usize, Charge)> {
+        let bytes = (self.all.limit() / TRACES_FRACTION).clamp(1, TRACES_BYTES);
+        Some((bytes, self.process.reserve(Class::Cache, bytes).ok()?))
     }
 
     pub fn bytes(&self) -> usize {

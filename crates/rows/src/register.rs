@@ -4,7 +4,7 @@
 //! from the log, and the earlier ones from the store. So the register's lock is held only between batches, and by a miss.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use dashmap::DashMap;
 use foldhash::fast::FixedState;
@@ -13,10 +13,11 @@ use sv_model::{
     ArrangementId, Catalog, Change, Checkpoint, Group, Key, KeyedBatch, Mark, Position, SourceHistory, Table,
     TableId, Transaction, planted,
 };
-use sv_ports::Read;
+use sv_ports::{Read, hash_of_key};
 
 use crate::group::{Arranged, Cached, ChangedRows, Logged, MOST_PENDING, Phase};
 use crate::memory::{Demand, Memory};
+use crate::traces::Traces;
 
 const MAP_SHARDS: usize = 256;
 /// What the writer may spend, in one batch, on applying changes to rows that are changed more often than they are read.
@@ -40,6 +41,8 @@ pub(crate) struct Register {
     migrated_at: BTreeMap<TableId, Position>,
     began_at: Position,
     arranged: BTreeMap<ArrangementId, Arc<Arranged>>,
+    /// All the arrangements share them.
+    traces: Weak<Traces>,
     /// All groups, in the order in which the sweep next visits them.
     pub to_sweep: VecDeque<Arc<Cached>>,
 }
@@ -54,7 +57,7 @@ impl Register {
     fn begin(&mut self, position: Position, catalog: &Arc<Catalog>) {
         std::mem::take(&mut self.arranged).values().for_each(|it| it.end());
         (self.began_at, self.history.incarnation) = (position, catalog.lineage.current());
-        (self.catalog, self.migrated_at) = (catalog.clone(), BTreeMap::new());
+        (self.catalog, self.migrated_at, self.traces) = (catalog.clone(), BTreeMap::new(), Weak::new());
     }
 
     fn migrate(&mut self, position: Position, catalog: &Arc<Catalog>) {
@@ -93,10 +96,10 @@ impl Register {
 
 impl Groups {
     pub fn new(memory: Memory) -> Groups {
-        let (history, catalog, frontier, migrated_at, arranged, to_sweep) = Default::default();
+        let (history, catalog, frontier, migrated_at, arranged, traces, to_sweep) = Default::default();
         let (begun, began_at) = (Mark::whole(frontier), frontier);
         let register =
-            Register { history, catalog, frontier, begun, migrated_at, began_at, arranged, to_sweep };
+            Register { history, catalog, frontier, begun, migrated_at, began_at, arranged, traces, to_sweep };
         let map = DashMap::with_hasher_and_shard_amount(FixedState::default(), MAP_SHARDS);
         Groups { memory, map, register: Mutex::new(register) }
     }
@@ -107,17 +110,41 @@ impl Groups {
 
     /// Begins to follow a group that [suits](Register::suits), in the place of any that has gone.
     pub fn add(&self, register: &mut Register, group: &Group, demand: Demand) -> Option<Arc<Cached>> {
-        let Register { history, catalog, frontier, begun, arranged, to_sweep, .. } = register;
+        let Register { history, catalog, frontier, begun, arranged, traces, to_sweep, .. } = register;
+        let shared = traces.upgrade().or_else(|| Traces::new(&self.memory).map(Arc::new))?;
+        *traces = Arc::downgrade(&shared);
         let arranged = arranged.entry(group.arrangement).or_insert_with(|| {
             let (arrangement, _) = &catalog.arrangements[&group.arrangement];
             let table = catalog.tables[&arrangement.table].clone();
-            Arc::new(Arranged::new(*history, table, arrangement.by.clone(), *frontier))
+            Arc::new(Arranged::new(
+                *history,
+                table,
+                arrangement.by.clone(),
+                *frontier,
+                (shared, begun.position),
+            ))
         });
-        let since = if planted!("cached-group-added-during-a-batch") { *frontier } else { begun.position };
-        let cached = Arc::new(Cached::new(group.clone(), arranged.clone(), since, demand, &self.memory)?);
+        let added_at = if planted!("cached-group-added-during-a-batch") { *frontier } else { begun.position };
+        let since = if added_at == *frontier { arranged.quiet_since(group).min(added_at) } else { added_at };
+        let cached =
+            Arc::new(Cached::new(group.clone(), arranged.clone(), (since, added_at), demand, &self.memory)?);
         self.map.insert(group.clone(), cached.clone());
         to_sweep.push_back(cached.clone());
         Some(cached)
+    }
+
+    /// The indexes of a read's groups, less some that have no change in its span. It is `None` if none can be left out.
+    pub fn changed(&self, read: &Read) -> Option<Vec<u32>> {
+        let register = self.register.lock();
+        register.suits(read).then_some(())?;
+        let runs = read.groups.chunk_by(|a, b| a.arrangement == b.arrangement);
+        let runs = Vec::from_iter(runs.map(|run| (run, register.arranged.get(&run[0].arrangement).cloned())));
+        drop(register);
+        let groups = runs.iter().flat_map(|(run, arranged)| run.iter().map(move |group| (group, arranged)));
+        let changed = (0..).zip(groups).filter(|(_, (group, arranged))| {
+            arranged.as_ref().is_none_or(|it| it.quiet_since(group) > read.want.span().0)
+        });
+        Some(Vec::from_iter(changed.map(|(index, _)| index))).filter(|it| it.len() < read.groups.len())
     }
 
     pub fn remove(&self, cached: &Arc<Cached>) {
@@ -139,13 +166,13 @@ impl Groups {
         let all = Vec::from_iter(register.arranged.iter().map(|(id, it)| (*id, it.clone())));
         drop(register);
         for (id, arranged) in &all {
-            let is_held =
-                |key: &[u8]| self.map.contains_key(&Group { arrangement: *id, key: Key::from_encoded(key) });
+            let is_held = |key: &[u8]| arranged.traces.note(hash_of_key(*id, key), batch.to.position);
             for number in batch.changes_with(arranged.table.id, &arranged.by, is_held) {
                 let (transaction, change) = batch.change(number);
                 self.take((*id, arranged), transaction, change, &mut spare_work);
             }
         }
+        drop(all);
         let register = &mut *self.register.lock();
         (register.frontier, register.begun) = (batch.to.frontier(), batch.to);
         register.arranged.retain(|_, it| Arc::strong_count(it) > 1);

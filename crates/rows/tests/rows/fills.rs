@@ -117,6 +117,7 @@ async fn a_move_of_the_engine_fills_only_a_few_groups_among_many() {
     for (projects, is_filled) in [(3..4, false), (0..3, true)] {
         let read = Read { priority: Priority::Move, ..rows_of(&world, projects) };
         world.cache.read(read.clone()).await.unwrap();
+        world.pass(1).await;
         assert_eq!(is_hit(&world, read), is_filled);
     }
 }
@@ -229,6 +230,58 @@ async fn the_groups_of_a_row_with_many_members_share_it_and_its_changes() {
         assert_eq!(page.items[0].new, Some(chat(10).row()));
     }
     assert!(world.cache.bytes() < 1000 * chat(0).row().encoded().len() / 2, "{}", world.cache.bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_ask_the_store_once_for_a_move_unless_that_fails_or_stalls() {
+    let mut world = World::roomy();
+    put_projects(&mut world, 1);
+    let read = || world.cache.read(Read { priority: Priority::Move, ..rows_of(&world, [0]) });
+    world.database.failures.store(1, Relaxed);
+    assert!(read().await.is_err());
+    world.database.failures.store(0, Relaxed);
+    world.store_reads();
+    let (together, later) = (join_all([0; 3].map(|_| read())).await, read().await);
+    let pages = together.into_iter().chain([later]).map(|it| it.map(|it| (it.items.len(), it.filled_bytes)));
+    assert!(pages.eq([FILLED_BYTES, 0, 0, 0].map(|bytes| Ok((100, bytes)))) && world.store_reads() == 1);
+
+    sleep(Duration::from_secs(1)).await;
+    world.database.slowness.store(50_000, Relaxed);
+    let mut stalled = read();
+    assert!((&mut stalled).now_or_never().is_none());
+    world.database.slowness.store(0, Relaxed);
+    sleep(Duration::from_secs(1)).await;
+    let began = Instant::now();
+    assert!(read().await.is_ok() && began.elapsed().is_zero());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_who_is_behind_asks_the_store_only_for_the_changes_of_groups_that_have_had_any() {
+    let mut world = World::roomy();
+    let at = put_projects(&mut world, 5);
+    world.narrowed.read(rows_of(&world, [0])).await.unwrap();
+    let through = world.put([Task::typical(400, 4, 1)]);
+    world.store_reads();
+    let changes =
+        |projects| world.cache.read(world.read(groups(0, projects), Want::Changes { after: at, through }));
+    assert_eq!((changes(1..4).await.unwrap().items.len(), world.store_reads()), (0, 0));
+    assert!(changes(1..5).await.unwrap().items.iter().map(|it| it.group).eq([3]) && world.store_reads() == 1);
+    for (project, reads) in [(1, 1), (4, 2)] {
+        let page = world.narrowed.read(world.read(groups(0, [project]), Want::Rows { at })).await.unwrap();
+        assert_eq!(page.items[0].new, Some(Task::typical(100 * project, project, 0).row()));
+        assert_eq!(world.store_reads(), reads);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ordered_reads_fill_their_groups_though_a_slow_store_has_many_other_fills() {
+    let mut world = World::roomy();
+    let at = world.put((0..700).map(|id| Task::typical(id, id, 0)));
+    world.database.slowness.store(1000, Relaxed);
+    let want = first_rows(at, order(&[(RANK, SortType::Integer)], false), 1);
+    join_all((0..700).map(|project| world.narrowed.read(world.read(groups(0, [project]), want.clone()))))
+        .await;
+    assert!(is_hit(&world, rows_of(&world, 0..700)));
 }
 
 /// An order of text that runs a function when it is next used.
