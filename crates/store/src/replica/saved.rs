@@ -88,7 +88,8 @@ mod tests {
             Checkpoint { epoch: batch.epoch, position: batch.from.position, catalog: sample::catalog() };
         let replica = Replica::create(volume.clone(), &Config::default(), start, ShardSet::ALL).unwrap();
         let group = Group { key: sample::arrangement().by.key(&sample::full_row()), ..sample::group("") };
-        let mut intake = Intake::begin(&replica, group.arrangement, vec![group]).unwrap();
+        let mut intake =
+            Intake::begin(&replica, (group.arrangement, sv_ports::Priority::Move), vec![group]).unwrap();
         intake.take_rows(&replica, &[sample::full_row()]).unwrap();
         intake.finish(&replica, batch.from.position).unwrap();
         let change = sv_model::Change { old: None, new: Some(sample::full_row()), ..sample::change() };
