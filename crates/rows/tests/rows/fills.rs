@@ -281,7 +281,7 @@ async fn ordered_reads_fill_their_groups_though_a_slow_store_has_many_other_fill
     let want = first_rows(at, order(&[(RANK, SortType::Integer)], false), 1);
     join_all((0..700).map(|project| world.narrowed.read(world.read(groups(0, [project]), want.clone()))))
         .await;
-    assert!(is_hit(&world, rows_of(&world, 0..700)));
+    assert!((0..700).all(|project| is_hit(&world, rows_of(&world, [project]))));
 }
 
 /// An order of text that runs a function when it is next used.
