@@ -14,6 +14,7 @@ use memchr::memmem::Finder;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use super::deflate::{deflate, store};
 use crate::stream::framer::TRANSACTION_END;
 
 /// Text that is shorter than this fits in a packet or two uncompressed.
@@ -69,11 +70,11 @@ impl Drop for KeptText {
     }
 }
 
-/// `Thorough` takes three times as long as `Fast`, and its output is an eighth smaller.
-#[derive(Clone, Copy, PartialEq)]
+/// `Thorough` takes several times as long as `Fast`, and its output is usually smaller.
+#[derive(Clone, Copy)]
 enum Level {
-    Fast = 2,
-    Thorough = 6,
+    Fast,
+    Thorough,
 }
 
 /// One response's encoder. Another node can go on from a copy.
@@ -102,7 +103,9 @@ impl Gzip {
         let (deflated, checksum) = kept.get_or_init(|| {
             let mut checksum = Hasher::new();
             checksum.update(text);
-            (deflate(text, Level::Fast).into(), checksum)
+            let mut deflated = Vec::new();
+            compress(&mut deflated, text, Level::Fast);
+            (deflated.into(), checksum)
         });
         self.sum(text, |sum| sum.combine(checksum));
         let header = if std::mem::replace(&mut self.started, true) { &[][..] } else { &HEADER };
@@ -179,31 +182,33 @@ fn large_transactions(text: &[u8]) -> impl Iterator<Item = std::ops::Range<usize
 /// The same for a text that no other client is sent.
 pub fn write_unshared(out: &mut Vec<u8>, text: &[u8]) {
     if text.len() >= WORTH_COMPRESSING_BYTES {
-        out.extend_from_slice(&deflate(text, Level::Fast));
+        compress(out, text, Level::Fast);
     } else if !text.is_empty() {
-        let length = text.len() as u16;
-        for part in [&[0], &length.to_le_bytes()[..], &(!length).to_le_bytes(), text] {
-            out.extend_from_slice(part);
-        }
+        store(out, text);
     }
 }
 
 fn write_shared(out: &mut Vec<u8>, text: &[u8]) {
-    let (level, uses) = match RECENT.read().deflated.get(text) {
-        None => (Level::Fast, 1),
-        Some((_, uses)) if uses.fetch_add(1, Ordering::Relaxed) == RECOMPRESS_AFTER => {
-            (Level::Thorough, RECOMPRESS_AFTER + 1)
+    let (former, uses) = match RECENT.read().deflated.get(text) {
+        None => (None, 1),
+        Some((deflated, uses)) if uses.fetch_add(1, Ordering::Relaxed) == RECOMPRESS_AFTER => {
+            (Some(deflated.clone()), RECOMPRESS_AFTER + 1)
         }
         Some((deflated, _)) => {
             metrics::counter!("sharedview_gzip_bytes_total", "how" => "shared").increment(text.len() as u64);
             return out.extend_from_slice(deflated);
         }
     };
-    let deflated = deflate(text, level);
-    out.extend_from_slice(&deflated);
+    let start = out.len();
+    compress(out, text, if former.is_some() { Level::Thorough } else { Level::Fast });
+    if let Some(former) = former.filter(|former| former.len() < out.len() - start) {
+        out.truncate(start);
+        out.extend_from_slice(&former);
+    }
+    let deflated = &out[start..];
     let bytes = text.len() + deflated.len();
     if bytes <= RECENT_BYTES {
-        let (text, deflated) = (text.into(), deflated.into());
+        let (text, deflated) = (text.into(), Bytes::copy_from_slice(deflated));
         let mut recent = RECENT.write();
         if recent.bytes + bytes > RECENT_BYTES {
             *recent = Recent::default();
@@ -213,26 +218,31 @@ fn write_shared(out: &mut Vec<u8>, text: &[u8]) {
     }
 }
 
-/// Compresses to deflate blocks that end on a byte boundary and are not marked final, so that they can be
-/// concatenated.
-fn deflate(text: &[u8], level: Level) -> Vec<u8> {
-    thread_local! {
-        static COMPRESSORS: RefCell<[Option<Compress>; 2]> = const { RefCell::new([None, None]) };
-    }
+/// Appends deflate blocks that end on a byte boundary and are not marked final, so that they can be concatenated.
+fn compress(out: &mut Vec<u8>, text: &[u8], level: Level) {
     metrics::counter!("sharedview_gzip_bytes_total", "how" => "compressed").increment(text.len() as u64);
-    let mut deflated = Vec::new();
-    COMPRESSORS.with_borrow_mut(|compressors| {
-        let compressor = compressors[usize::from(level == Level::Thorough)]
-            .get_or_insert_with(|| Compress::new(Compression::new(level as u32), false));
+    match level {
+        Level::Fast => deflate(out, text),
+        Level::Thorough => deflate_thoroughly(out, text),
+    }
+}
+
+fn deflate_thoroughly(out: &mut Vec<u8>, text: &[u8]) {
+    thread_local! {
+        static COMPRESSOR: RefCell<Compress> = RefCell::new(Compress::new(Compression::default(), false));
+    }
+    COMPRESSOR.with_borrow_mut(|compressor| {
         compressor.reset();
         // It has finished once it leaves room unused.
-        while deflated.len() == deflated.capacity() {
-            deflated.reserve(text.len() / 4 + 64);
+        loop {
+            out.reserve(text.len() / 4 + 64);
             let rest = &text[compressor.total_in() as usize..];
-            compressor.compress_vec(rest, &mut deflated, FlushCompress::Sync).expect("any bytes compress");
+            compressor.compress_vec(rest, out, FlushCompress::Sync).expect("any bytes compress");
+            if out.len() < out.capacity() {
+                return;
+            }
         }
     });
-    deflated
 }
 
 #[cfg(test)]
@@ -269,10 +279,19 @@ mod tests {
 
     #[test]
     fn text_that_is_sent_often_is_compressed_better() {
-        let text: String = (0..2000).map(|number| format!("row {} of the table,", number * number)).collect();
+        let row = |number: u32| format!("row {} of team {} in {},", number % 97, number % 13, number % 7);
+        let text: String = (0..2000).map(row).collect();
         // Enough that it holds even if the other test has everything forgotten now and then.
         let mut sizes = (0..1000 * RECOMPRESS_AFTER).map(|_| Gzip::default().piece(text.as_bytes()).len());
         let first = sizes.next().unwrap();
         assert!(sizes.any(|size| size < first));
+    }
+
+    #[test]
+    fn a_text_that_zlib_compresses_worse_never_grows() {
+        let text: String = (0..2000).map(|number| format!("row {} of the table,", number * number)).collect();
+        let mut sizes = (0..10 * RECOMPRESS_AFTER).map(|_| Gzip::default().piece(text.as_bytes()).len());
+        let first = sizes.next().unwrap();
+        assert!(sizes.all(|size| size <= first));
     }
 }
