@@ -286,6 +286,7 @@ impl Reception {
                     Some(received) = next_incoming, if is_flushed => Wake::Client(received),
                     heard = self.record.next(outlet.as_ref().filter(|_| is_flushed)) => Wake::Link(heard),
                 };
+                self.record.take_deferred_notes();
                 let outcome = match wake {
                     Wake::Timer if due == self.deadline => Err(Close::Done("the channel has had no shapes for too long")),
                     Wake::Timer => {

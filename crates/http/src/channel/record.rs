@@ -39,6 +39,8 @@ pub struct Record {
     /// The names of shapes that have gone or been renewed, under which the worker may still have written something.
     former_names: Vec<Arc<ShapeName>>,
     next_key: Key,
+    /// Whether a shape that has yet to join may be of a scope that the standby does not keep.
+    awaits_scope: bool,
     /// The client's last checkpoint on an earlier connection, and a handle of the history that its latest is in.
     cursor: Position,
     cursor_handle: Option<Handle>,
@@ -103,6 +105,7 @@ impl Record {
             shapes,
             former_names: Vec::new(),
             next_key,
+            awaits_scope: false,
             cursor,
             cursor_handle,
             worker,
@@ -183,6 +186,12 @@ impl Record {
                 ending: None,
             })
         });
+        if resumption.is_some() && !self.awaits_scope {
+            let scope =
+                self.has_worker().then(|| warrant.shape.scope()).flatten().map(|it| key_of_scope(&it));
+            let is_kept = self.kept().any(|(kept, _)| Some(kept) == scope);
+            self.awaits_scope = !is_kept;
+        }
         let named_url = url.filter(|_| permit.is_some()).map(Box::from);
         // Most channels have a few shapes, and stay idle for hours.
         self.shapes.reserve_exact(1);
@@ -205,10 +214,9 @@ impl Record {
         let gone = self.shapes.extract_if(.., |it| it.key == key).find_map(|it| it.resumption);
         let (name, kept_as) = gone.map(|it| (it.name().clone(), it.kept_as)).unwrap_or_default();
         self.remember(name);
-        if let Some((standby, kept_as)) = self.call().and_then(Call::standby).zip(kept_as)
-            && self.kept().all(|(other, _)| other != kept_as)
-        {
-            standby.send(Order::Forget(kept_as));
+        if let Some(kept_as) = kept_as.filter(|kept_as| self.kept().all(|(other, _)| other != *kept_as)) {
+            self.call().and_then(Call::standby).inspect(|standby| standby.send(Order::Forget(kept_as)));
+            self.awaits_scope = self.kept().count() < self.shapes.len();
         }
     }
 
@@ -275,7 +283,13 @@ impl Record {
         call.set_mark(mark.with(Standing::Resumable, mark.gzip));
     }
 
+    /// Call it whenever the wait for [`Record::next`] is over, and before anything else.
+    pub fn take_deferred_notes(&mut self) {
+        self.take_notes(self.call().map(Call::take_notes).unwrap_or_default());
+    }
+
     pub fn take_notes(&mut self, notes: Vec<Note>) {
+        let has_any = !notes.is_empty();
         for Note { key, handle, is_derived } in notes {
             if handle.is_none() {
                 self.forget(key);
@@ -297,6 +311,9 @@ impl Record {
                 }
             }
         }
+        if has_any && self.awaits_scope {
+            self.awaits_scope = self.kept().count() < self.shapes.len();
+        }
     }
 
     pub fn mark(&self) -> Mark {
@@ -308,10 +325,11 @@ impl Record {
 
     /// [`Call::next`].
     pub async fn next(&self, outlet: Option<&Outlet>) -> Heard {
-        match self.call() {
-            Some(call) => call.next(outlet).await,
-            None => pending().await,
+        let Some(call) = self.call() else { return pending().await };
+        if !self.awaits_scope {
+            call.defer_notes();
         }
+        call.next(outlet).await
     }
 
     pub async fn call_worker(&mut self) -> Result<(), Refusal> {

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::conversation::{Conversation, Heard, Link, Role};
 use super::edge::Edge;
-use super::messages::Mark;
+use super::messages::{Mark, Note};
 use super::orders::{Cause, Offer, Order};
 use crate::transport::outlet::Outlet;
 use crate::upstream::Upstream;
@@ -72,6 +72,15 @@ impl Call {
     /// [`Conversation::next`].
     pub async fn next(&self, outlet: Option<&Outlet>) -> Heard {
         self.current.next(outlet).await
+    }
+
+    /// [`Conversation::defer_notes`].
+    pub fn defer_notes(&self) {
+        self.current.defer_notes();
+    }
+
+    pub fn take_notes(&self) -> Vec<Note> {
+        self.current.take_notes()
     }
 
     pub fn has_write(&self) -> bool {

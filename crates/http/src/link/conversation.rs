@@ -19,7 +19,7 @@ use sv_model::Position;
 use sv_ports::NodeId;
 use tokio::time::Instant;
 
-use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Signal, Standing, Write};
+use super::messages::{CREDIT_BYTES, ConversationId, Down, Head, Mark, Note, Signal, Standing, Write};
 use super::orders::{Cause, Offer, Order, Up};
 use crate::transport::outlet::Outlet;
 
@@ -90,6 +90,8 @@ struct State {
     written: u32,
     /// What to write when its worker is silent, unless that depends on what has been written before.
     heartbeat: Option<&'static [u8]>,
+    /// The latest note of each shape from the writes that have passed the task by. It is `None` if every note must wake the task.
+    notes: Option<Vec<Note>>,
     role: Role,
 }
 
@@ -179,10 +181,11 @@ impl Inbox {
         let heard = match down {
             Down::Write(Write { bytes, mark, notes })
                 if mark.is_resumable()
-                    && notes.is_empty()
+                    && state.can_keep(&notes)
                     && let Some(outlet) = &state.outlet =>
             {
                 let is_sent = outlet.write_now(&bytes);
+                notes.into_iter().for_each(|note| state.keep(note));
                 self.note_written(&mut state, bytes.len(), mark);
                 if !is_sent {
                     state.push(Heard::Write(Write { mark, ..Write::default() }));
@@ -281,6 +284,18 @@ impl Inbox {
 }
 
 impl State {
+    /// The task must hear at once of a shape that has ended, or that needs something of its own on a standby.
+    fn can_keep(&self, notes: &[Note]) -> bool {
+        notes.iter().all(|note| self.notes.is_some() && note.handle.is_some() && note.is_derived)
+    }
+
+    fn keep(&mut self, note: Note) {
+        let notes = self.notes.get_or_insert_default();
+        notes.retain(|earlier| earlier.key != note.key);
+        notes.reserve_exact(1);
+        notes.push(note);
+    }
+
     fn push(&mut self, heard: Heard) {
         self.queue.push_back(heard);
         self.outlet = None;
@@ -311,6 +326,16 @@ impl Conversation {
 
     pub fn set_mark(&self, mark: Mark) {
         self.0.state.lock().mark = mark;
+    }
+
+    /// Lets the link write past the task even if a derived shape joins. The task must then call [`Conversation::take_notes`]
+    /// whenever it has stopped waiting for [`Conversation::next`], and before it acts on what that gave.
+    pub fn defer_notes(&self) {
+        self.0.state.lock().notes.get_or_insert_default();
+    }
+
+    pub fn take_notes(&self) -> Vec<Note> {
+        self.0.state.lock().notes.take().unwrap_or_default()
     }
 
     /// Whether [`Conversation::next`] has a write ready.
@@ -370,5 +395,31 @@ async fn a_silent_workers_client_gets_a_heartbeat_with_no_task_woken_unless_it_i
         assert!((&mut next).now_or_never().is_none());
         (0..6).for_each(|call| link.check_silences(began + call * second, began + (call + 1) * second));
         assert!(next.now_or_never().is_none() && *socket.transport() == expected);
+    }
+}
+
+#[test]
+fn a_derived_shape_joins_with_no_task_woken_if_that_has_deferred_its_notes() {
+    use futures::FutureExt;
+
+    use crate::transport::outlet::Framing;
+    let handle = crate::stream::handle::parse(&format!("Aw{}", "A".repeat(80)));
+    assert!(handle.is_some());
+    for (defers, handle, is_derived) in
+        [(true, handle, true), (false, handle, true), (true, None, true), (true, handle, false)]
+    {
+        let (link, socket) = (Link::new(NodeId(0), drop), Outlet::new(Vec::new()));
+        let (conversation, outlet) = (link.attach(0), socket.lend(Framing::None));
+        defers.then(|| conversation.defer_notes());
+        let mut next = Box::pin(conversation.next(Some(&outlet)));
+        assert!((&mut next).now_or_never().is_none());
+        for key in [1, 2, 1] {
+            let notes = vec![Note { key, handle, is_derived }];
+            conversation.0.take(Down::Write(Write { bytes: "x".into(), mark: Mark::default(), notes }));
+        }
+        let keys = Vec::from_iter(conversation.take_notes().iter().map(|note| note.key));
+        let found = (next.now_or_never().is_some(), socket.transport().len(), keys);
+        let is_passed_by = defers && handle.is_some() && is_derived;
+        assert_eq!(found, if is_passed_by { (false, 3, vec![2, 1]) } else { (true, 0, vec![]) });
     }
 }
