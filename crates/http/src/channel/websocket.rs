@@ -3,6 +3,7 @@
 //! The library only reads and writes the headers of WebSocket frames. Its socket type keeps buffers that never shrink,
 //! and a compressor for each connection would be larger still. Here an idle connection has neither.
 
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, Cursor};
 use std::pin::Pin;
@@ -176,8 +177,7 @@ impl Decoder {
         }
         let (start, end) = (cursor.position() as usize, (cursor.position() + length) as usize);
         let Some(masked) = self.input.get(start..end) else { return Ok(None) };
-        let payload: Vec<u8> =
-            masked.iter().zip(mask.iter().cycle()).map(|(byte, mask)| byte ^ mask).collect();
+        let payload = Vec::from_iter(masked.iter().enumerate().map(|(at, byte)| byte ^ mask[at % 4]));
         self.input = self.input.split_off(end);
         match opcode {
             OpCode::Control(Control::Close) => Err(Close::Done("the client has closed the channel")),
@@ -200,11 +200,18 @@ impl Decoder {
     }
 }
 
+/// Browsers compress even the shortest message, and a new inflater would cost more than all else that is done with it.
 fn inflate(mut deflated: Vec<u8>) -> Result<Vec<u8>, Close> {
+    thread_local! {
+        static INFLATER: RefCell<(Decompress, Vec<u8>)> =
+            RefCell::new((Decompress::new(false), Vec::with_capacity(MAX_FRAME_BYTES + 1)));
+    }
     deflated.extend([0, 0, 0xff, 0xff]);
-    let mut text = Vec::with_capacity(MAX_FRAME_BYTES + 1);
-    let outcome = Decompress::new(false).decompress_vec(&deflated, &mut text, FlushDecompress::Sync);
-    outcome.map_err(|_| Close::malformed("a compressed message does not inflate"))?;
-    text.shrink_to_fit();
+    let outcome = INFLATER.with_borrow_mut(|(inflater, text)| {
+        inflater.reset(false);
+        text.clear();
+        inflater.decompress_vec(&deflated, text, FlushDecompress::Sync).map(|_| text.clone())
+    });
+    let text = outcome.map_err(|_| Close::malformed("a compressed message does not inflate"))?;
     if text.len() > MAX_FRAME_BYTES { Err(Close::TooLarge) } else { Ok(text) }
 }

@@ -2,6 +2,8 @@
 //! remaining headers depend on its place in one client's stream, and everything before them is shared by all
 //! clients.
 
+use std::borrow::Cow;
+
 use base64::engine::{GeneralPurpose, general_purpose::NO_PAD};
 use base64::{Engine, alphabet};
 use smallvec::SmallVec;
@@ -140,9 +142,11 @@ fn write_headers(out: &mut Vec<u8>, plan: &Plan, operation: &str) {
 fn write_sort_key(out: &mut Vec<u8>, plan: &Plan, row: Option<&Row>) {
     let (Some(order), Some(row)) = (&plan.window, row) else { return };
     out.extend_from_slice(br#","sort_key":"#);
-    match order.key(row).map(|key| key.to_bytes()) {
-        Ok(Some(bytes)) => write_key_text(out, plan, &bytes),
-        Ok(None) => out.extend_from_slice(b"null"),
+    match order.key(row) {
+        Ok(key) => match key.plain().map(Cow::Borrowed).or_else(|| key.to_bytes().map(Cow::Owned)) {
+            Some(bytes) => write_key_text(out, plan, &bytes),
+            None => out.extend_from_slice(b"null"),
+        },
         // The plan is older than one of the row's labels. No order has this name, so the client refetches.
         Err(_) => out.extend_from_slice(br#"".""#),
     }

@@ -109,9 +109,7 @@ impl Fold {
 
     /// Adds a row so many times. Returns the steps that its expressions took.
     pub fn add_row(&mut self, aggregate: &Aggregate, row: &Row, weight: i64) -> Evaluated<usize> {
-        let (inputs, steps) = aggregate.inputs(row)?;
-        self.add(aggregate, inputs.encoded(), weight);
-        Ok(steps)
+        aggregate.with_inputs(row, |inputs| self.add(aggregate, inputs, weight)).map(|((), steps)| steps)
     }
 
     /// The same for a row's [inputs](Aggregate::inputs).

@@ -10,7 +10,9 @@ mod formula;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use sv_expr::Op;
-use sv_model::{EvalError, Key, Order, Ranks, Row, Slot, SortKey, SortType, Table, TypeKind};
+use sv_model::{
+    Cell, EvalError, Key, Order, Ranks, Row, Slot, SortKey, SortType, Table, TypeKind, write_cell,
+};
 
 pub use self::fold::{Difference, Fold, Part};
 pub(crate) use self::formula::Formula;
@@ -118,20 +120,35 @@ pub(crate) struct Measure {
     pub order: Option<Order>,
 }
 
+type Encoded = SmallVec<[u8; 128]>;
+
+#[inline]
+fn push_cell(out: &mut Encoded, cell: Cell<'_>) {
+    write_cell(cell, |bytes| match bytes {
+        [] => {}
+        [header] => out.push(*header),
+        text => out.extend_from_slice(text),
+    });
+}
+
 impl Aggregate {
     /// All that a [`Fold`] needs of a row: its group, and then each measure's value, with the sort key of one that is ordered.
     /// It also returns the steps that this took.
     pub fn inputs(&self, row: &Row) -> Evaluated<(Key, usize)> {
+        self.with_inputs(row, Key::from_encoded)
+    }
+
+    /// The same for a caller that does not keep them.
+    fn with_inputs<T>(&self, row: &Row, take: impl FnOnce(&[u8]) -> T) -> Evaluated<(T, usize)> {
         // Only its own columns count, or running out of steps would tell how long a hidden one is.
         let bytes: usize = self.reads.iter().filter_map(|slot| row.cell(*slot)).map(<[u8]>::len).sum();
         let steps = steps_for(bytes);
         let allowance = &Allowance::new(steps);
-        let mut cells = SmallVec::<[_; 8]>::new();
+        let (mut group, mut inputs) = (Encoded::new(), Encoded::new());
         for formula in &self.by {
-            cells.push(formula.text(row, allowance)?);
+            push_cell(&mut group, formula.text(row, allowance)?.as_deref());
         }
-        let group = Key::new(cells.iter().map(Option::as_deref));
-        cells.clear();
+        push_cell(&mut inputs, Some(&group));
         for Measure { filter, argument, order, .. } in &self.measures {
             let value = match argument {
                 _ if !filter.is_true(row, allowance)? => None,
@@ -142,14 +159,13 @@ impl Aggregate {
                 let key = (value.len() <= MAX_INPUT_BYTES).then(|| order.key(&Row::new([Some(value)])));
                 key.ok_or(TOO_LONG)??.to_bytes().ok_or(NO_SORT_KEYS)
             });
-            cells.push(value);
-            cells.extend(sort_key.transpose()?.map(|key| Some(key.into())));
+            push_cell(&mut inputs, value.as_deref());
+            sort_key.transpose()?.inspect(|key| push_cell(&mut inputs, Some(key)));
         }
-        let inputs = Key::new([Some(group.encoded())].into_iter().chain(cells.iter().map(Option::as_deref)));
-        if inputs.encoded().len() > MAX_INPUT_BYTES {
+        if inputs.len() > MAX_INPUT_BYTES {
             Err(TOO_LONG)
         } else {
-            Ok((inputs, steps - allowance.left()))
+            Ok((take(&inputs), steps - allowance.left()))
         }
     }
 
