@@ -1,5 +1,7 @@
 //! The `sharedview` program: configuration, and the wiring between roles.
 
+#[allow(unsafe_code)]
+mod allocator;
 mod arguments;
 mod cluster;
 mod data_directory;
@@ -28,7 +30,7 @@ use rustix::fs::Mode;
 use arguments::{Arguments, Command};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 fn main() -> ExitCode {
     process::allow_huge_pages(false);
