@@ -1,7 +1,5 @@
 //! The `sharedview` program: configuration, and the wiring between roles.
 
-#[allow(unsafe_code)]
-mod allocator;
 mod arguments;
 mod cluster;
 mod data_directory;
@@ -30,7 +28,7 @@ use rustix::fs::Mode;
 use arguments::{Arguments, Command};
 
 #[global_allocator]
-static ALLOCATOR: allocator::Allocator = allocator::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     process::allow_huge_pages(false);
