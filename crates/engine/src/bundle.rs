@@ -153,6 +153,16 @@ impl Bundle {
         self.rows().saturating_mul(holders.unwrap_or(1))
     }
 
+    /// Adds its candidates to a list, until that has so many. Some may come more than once.
+    pub fn list<'a>(&'a self, into: &mut Vec<&'a Candidate>, most: usize) {
+        match self {
+            _ if into.len() >= most => {}
+            Bundle::Rows { rows, .. } => into.extend(rows.iter().take(most - into.len()).map(|it| &**it)),
+            Bundle::Union { parts, .. } => parts.iter().for_each(|part| part.list(into, most)),
+            Bundle::Cuts(_) => {}
+        }
+    }
+
     pub fn rows(&self) -> usize {
         match self {
             Bundle::Rows { rows, .. } => rows.len(),

@@ -55,6 +55,7 @@ mod first_sync;
 mod flips;
 mod gaps;
 mod group_sizes;
+mod hot_rows;
 mod ids;
 mod index;
 mod interface;
@@ -109,6 +110,7 @@ pub use budget::{filter_units, prefetch};
 pub use encodings::Encoding;
 pub use engine::{Engine, Unanswered};
 pub use event::{Candidate, Event, Operation, Relation};
+pub use hot_rows::are_of_hot_rows;
 pub use ids::{Map, PlanId, ReadId, RequestId, Set, SubscriptionId};
 pub use interface::{
     Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, LATEST, ReadFailure, ReadRequest,

@@ -54,6 +54,8 @@ pub struct Feed {
     /// It has had no event after this position.
     quiet_since: Position,
     backlog: Backlog,
+    /// The fewest ticks by which it has been behind with hot rows, since it was last current.
+    least_lag: Option<u16>,
 }
 
 /// Some events that follow a feed's place, and where they lead.
@@ -93,6 +95,7 @@ impl Feed {
             pages_asked,
             pages_inside: 0,
             backlog: Backlog::default(),
+            least_lag: None,
             catching_up,
             memory,
         }
@@ -279,7 +282,8 @@ impl Feed {
                 (Some(events), reached, is_newest)
             }
         };
-        let step = self.narrow_now(Step { events: events.unwrap_or_default(), reached, is_newest });
+        let step = Step { events: events.unwrap_or_default(), reached, is_newest };
+        let step = if self.is_outrun_by(&step.events) { None } else { self.narrow_now(step) };
         if step.as_ref().is_none_or(|step| !step.is_newest) {
             self.drained_at = None;
         }
@@ -430,6 +434,7 @@ impl Feed {
         };
         let (events, reached) = self.client.front.held_pages.hand_over(page);
         self.note_backlog(&events);
+        self.is_outrun_by(&events);
         let earlier_pages = if reached.begun() == self.progress.begun() { self.pages_inside } else { 0 };
         self.pages_inside = earlier_pages.saturating_add(1);
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
@@ -437,7 +442,9 @@ impl Feed {
     }
 
     fn note_events(&mut self, events: &[Event]) {
-        self.backlog = if self.is_current { Backlog::Recent } else { self.backlog };
+        if self.is_current {
+            (self.backlog, self.least_lag) = (Backlog::Recent, None);
+        }
         self.quiet_since = events.last().map_or(self.quiet_since, |last| last.candidate.position);
     }
 

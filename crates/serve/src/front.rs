@@ -118,7 +118,7 @@ impl Front {
     /// The node starts afresh from the log. Its subscriptions must have ended, so that none is given a witness of what
     /// follows, and the catalog must have been published.
     pub fn start(&self, epoch: Epoch, position: Position, commits: KnownCommits) {
-        self.recent.forget();
+        self.recent.clear();
         self.due.set(Position::default());
         self.witnesses.start(commits);
         self.watches.start(position);
@@ -159,9 +159,8 @@ impl Front {
         }
         // A client that the node keeps waiting has not been away, and must not refetch for that.
         let keeps_up = lag.overload().is_none() && self.arrivals.backlog() < PROMISED_DELAY;
-        if keeps_up && self.hearing.hears().is_ok() {
-            self.recent.tick(self.frontier());
-        } else {
+        self.recent.tick(self.frontier());
+        if !keeps_up || self.hearing.hears().is_err() {
             self.recent.forget();
         }
     }

@@ -15,6 +15,7 @@ use super::twins::{Outcome, Search, Twin, Twins};
 use crate::budget::{Budget, Turn, prefetch};
 use crate::bundle::Bundle;
 use crate::event::Event;
+use crate::hot_rows::{self, are_of_hot_rows};
 use crate::ids::{Map, PlanId, Set, SubscriptionId};
 use crate::interface::Effect;
 use crate::loads::Asker;
@@ -30,6 +31,8 @@ use crate::worker::Worker;
 const OVERHEAD: usize = 8;
 /// The memory of a routed bundle's place in [`Pending::routed`], with its share of the rest.
 const ROUTED_BYTES: usize = 48;
+/// A tick stops looking for hot rows once it has looked at so many backlogs in vain.
+const BACKLOGS_PER_TICK: usize = 16;
 
 /// A subscription that has one of these is in the scheduler's queue, or waits at a barrier. Its operator may also wait
 /// for the store.
@@ -55,6 +58,17 @@ impl Pending {
     /// The position up to which it has nothing left to decide.
     fn decided(&self) -> Option<Position> {
         self.routed.iter().map(|(after, _)| *after).chain(self.running.as_ref().map(|it| it.0.after)).min()
+    }
+
+    fn is_long(&self) -> bool {
+        self.routed.len() > 1
+            && self.routed.iter().map(|(_, it)| it.rows()).sum::<usize>() >= hot_rows::FEWEST_CHANGES
+    }
+
+    fn has_hot_rows(&self) -> bool {
+        let mut changes = Vec::new();
+        self.routed.iter().for_each(|(_, bundle)| bundle.list(&mut changes, hot_rows::MOST_CHANGES));
+        are_of_hot_rows(changes)
     }
 }
 
@@ -175,6 +189,7 @@ impl Deliveries {
         if self.pending.capacity() > 16 * (self.pending.len() + 16) {
             self.pending.shrink_to(2 * self.pending.len());
         }
+        self.drop_outrun(shared, worker);
         self.twins.tick(shared, worker);
         self.forget_skipped_if_current(barriers);
         let old = self.fences.tick(shared);
@@ -184,6 +199,25 @@ impl Deliveries {
             barriers,
             if planted!("window-old-skips-dropped") { Vec::new() } else { old },
         );
+    }
+
+    /// Ends live delivery for the subscriptions that are late with [hot rows](hot_rows). Their clients catch up if they can, and
+    /// those who start again find the subscription at the head.
+    fn drop_outrun(&mut self, shared: &Shared, worker: &mut Worker) {
+        let is_late = |it: &Pending| it.decided().is_some_and(|at| at < shared.overdue) && it.is_long();
+        let mut late = Vec::from_iter(self.pending.iter().filter(|(_, it)| is_late(it)).map(|(id, _)| *id));
+        let first = (shared.tick as usize * BACKLOGS_PER_TICK).checked_rem(late.len()).unwrap_or(0);
+        late.rotate_left(first);
+        let mut in_vain = 0;
+        for id in late {
+            if in_vain == BACKLOGS_PER_TICK {
+                break;
+            } else if self.pending[&id].has_hot_rows() {
+                self.fall_behind(worker, id, "hot_rows");
+            } else {
+                in_vain += 1;
+            }
+        }
     }
 
     /// Lets go of all the rows that are kept only because windows were spared them. Returns whether there were any.
