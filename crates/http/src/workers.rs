@@ -21,7 +21,7 @@ use crate::electric::answer::answer;
 use crate::electric::shapes::ShapesMemory;
 use crate::link::conversation::{Conversation, Link};
 use crate::link::delivery::deliver;
-use crate::link::line::Line;
+use crate::link::line::{Line, Outbox};
 use crate::link::messages::{Edition, Signal};
 use crate::link::orders::Order;
 use crate::link::peer::{Lines, Orders, Peer};
@@ -111,7 +111,7 @@ impl Workers {
 fn peer(shared: Arc<Shared>) -> Peer {
     let node = shared.clone();
     let peer = Peer::new(
-        node.serve.account(),
+        Outbox::new(node.serve.account(), node.serve.bursts()),
         Box::new(move |hash, line, orders| {
             let worker = shared.serve.place(hash);
             line.probe().note_worker(worker.worker());

@@ -9,6 +9,7 @@ use sv_model::{Position, SourceHistory};
 use sv_ports::{Ingest, IngestError, Log, Room, SharedReading, SourceSnapshot, Store};
 use tokio::sync::Semaphore;
 
+use crate::bursts::Bursts;
 use crate::collations::CollationCache;
 use crate::column_leases::ColumnLeases;
 use crate::config::Config;
@@ -44,6 +45,7 @@ pub(crate) struct Common {
     /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
     pub awaited: Frontier,
     pub held_pages: HeldPages,
+    pub bursts: Arc<Bursts>,
     pub homes: Mutex<Homes>,
     pub large_rows: Arc<Room>,
     /// The turns of clients that stay connected, and are being moved to better access paths.
@@ -65,6 +67,7 @@ impl Common {
             collations: CollationCache::new(ingest.clone(), config.text_order),
             held_pages: HeldPages::new(config.buffer_bytes),
             usages: (0..config.workers).map(|_| Mutex::default()).collect(),
+            bursts: Arc::default(),
             homes: Mutex::default(),
             config,
             log,

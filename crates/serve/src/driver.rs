@@ -16,6 +16,7 @@ use sv_model::KeyedBatch;
 use tokio::task::yield_now;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
+use crate::bursts::Burst;
 use crate::fetches::Fetches;
 use crate::intake::Intake;
 use crate::lag::{Lag, LagMeter};
@@ -46,6 +47,8 @@ struct Driver {
     intake: Intake,
     meter: LagMeter,
     lag: Lag,
+    /// That of the latest batch, until the clients that it has woken have run.
+    burst: Option<Arc<Burst>>,
     has_work: bool,
     is_in_wave: bool,
     /// These two are since the last tick.
@@ -61,6 +64,7 @@ pub(crate) async fn run(node: Arc<Node>, log: BoxStream<'static, Heard>) -> Infa
             Pin::new(&mut driver.log).peek().now_or_never();
             yield_now().await;
         }
+        driver.burst = None;
     }
 }
 
@@ -78,6 +82,7 @@ impl Driver {
             intake: Intake::default(),
             meter: LagMeter::default(),
             lag: Lag::default(),
+            burst: None,
             has_work: false,
             is_in_wave: false,
             worked_for: Duration::ZERO,
@@ -118,6 +123,7 @@ impl Driver {
         let (began, mut next) = (Instant::now(), Some(first));
         let is_behind = loop {
             let Some(mut heard) = next else { break false };
+            self.burst = heard.burst.take();
             match &mut heard.news {
                 News::Start(_) => (self.meter, self.lag, self.intake) = Default::default(),
                 News::Batch(batch) => self.add_backlog(batch),
@@ -144,7 +150,8 @@ impl Driver {
         {
             let follows = |it: &Heard| matches!(&it.news, News::Batch(next) if batch.can_take(next));
             let next = Pin::new(&mut self.log).next_if(follows).now_or_never().flatten();
-            let Some(Heard { news: News::Batch(next), .. }) = next else { break };
+            let Some(Heard { news: News::Batch(next), burst, .. }) = next else { break };
+            self.burst = burst;
             batch.take(next);
         }
     }

@@ -20,6 +20,7 @@
 mod admission;
 mod arrivals;
 mod asked;
+mod bursts;
 mod capacity;
 mod channel;
 mod client;
@@ -83,6 +84,7 @@ mod workers;
 pub use admission::{FirstSync, Handle, Receipt, Received, Rejection, Resumption, Seal, admit};
 pub use arrivals::{Arrivals, Expected, Need, Ticket};
 pub use asked::Asked;
+pub use bursts::Bursts;
 pub use channel::{Admitted, Changes, Channel, ChannelShape, Checkpoint, ShapeId, Update};
 pub use collations::{TextOrderPolicy, unicode_collation};
 pub use config::Config;

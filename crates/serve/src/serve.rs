@@ -241,6 +241,10 @@ impl Serve {
         &self.front.config.account
     }
 
+    pub fn bursts(&self) -> Arc<crate::bursts::Bursts> {
+        self.front.bursts.clone()
+    }
+
     pub fn catalog(&self) -> Arc<Catalog> {
         self.front.catalog()
     }

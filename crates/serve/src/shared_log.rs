@@ -23,6 +23,7 @@ use sv_rows::RowCache;
 use tokio::sync::Notify;
 use tokio::task::coop::consume_budget;
 
+use crate::bursts::Burst;
 use crate::common::Common;
 use crate::named_shapes::{ShapesJudge, has_other_shapes};
 use crate::witnesses::KnownCommits;
@@ -38,6 +39,8 @@ const ENTRY_BYTES: usize = 256;
 pub(crate) struct Heard {
     pub news: News,
     pub commits: KnownCommits,
+    /// A worker keeps it until its clients have had a turn.
+    pub burst: Option<Arc<Burst>>,
 }
 
 /// A [`LogEvent`] whose keys have been made.
@@ -83,7 +86,7 @@ impl Place {
     fn start(&self) -> Option<Heard> {
         let ResumePoint { epoch, mark, catalog, .. } = self.point.clone();
         let news = News::Start(Checkpoint { epoch, position: mark.position, catalog });
-        mark.is_whole().then(|| Heard { news, commits: self.commits.clone() })
+        mark.is_whole().then(|| Heard { news, commits: self.commits.clone(), burst: None })
     }
 }
 
@@ -211,7 +214,8 @@ impl SharedLog {
             self.common.judged_at.set(end.point.mark.position);
             self.common.shapes_judge.get().into_iter().for_each(|judge| judge.take_catalog(catalog));
         }
-        queue.events.push_back((Heard { news, commits: end.commits.clone() }, queue.bytes));
+        let burst = Some(self.common.bursts.begin().into());
+        queue.events.push_back((Heard { news, commits: end.commits.clone(), burst }, queue.bytes));
         queue.bytes += ENTRY_BYTES + bytes;
     }
 
@@ -314,7 +318,7 @@ impl Reader {
         batch.catalogs().all(|(_, catalog)| place.is_in_incarnation_of(catalog)).then_some(())?;
         let has_passed = || end().map_or(Some(false), |end| (end.point.mark >= batch.to).then_some(true));
         let is_same = shared.until(has_passed).await;
-        is_same.then(|| Heard { news: News::Batch(batch), commits: place.commits.clone() })
+        is_same.then(|| Heard { news: News::Batch(batch), commits: place.commits.clone(), burst: None })
     }
 
     fn skip_to_end(&mut self) -> Option<Heard> {

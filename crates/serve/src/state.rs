@@ -176,7 +176,7 @@ impl State {
         self.tails.wake_clients();
     }
 
-    pub fn take(&mut self, Heard { news, commits }: Heard) {
+    pub fn take(&mut self, Heard { news, commits, .. }: Heard) {
         match news {
             News::Start(checkpoint) => self.start(checkpoint, commits),
             News::Batch(batch) => self.follow(batch),

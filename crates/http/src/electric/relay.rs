@@ -219,6 +219,8 @@ impl Audience {
     fn write(&mut self, text: &Bytes, [first, last]: [Position; 2], mark: Mark) {
         let (now, mut compressed) = (Instant::now(), None);
         self.after = Some(last);
+        // The lines are cold, and reads that do not depend on each other miss the cache together.
+        std::hint::black_box(self.seats.iter().flatten().filter(|it| it.line.has_room()).count());
         // A stream may have sent these events itself before it came.
         for occupant in self.seats.iter_mut().flatten().filter(|it| it.waker.is_some() && it.place.at < last)
         {
@@ -265,7 +267,7 @@ mod tests {
             (20, None, 4, (20, true, 0)),
         ] {
             let (outbox, place) = (
-                Outbox::new(&sv_limits::Account::new(1 << 30)),
+                Outbox::new(&sv_limits::Account::new(1 << 30), Arc::default()),
                 Place { at: Position(at), sent: now, mark: Mark::default() },
             );
             let occupant = Occupant {

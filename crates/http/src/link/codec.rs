@@ -49,7 +49,7 @@ enum Item {
     Signal,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum Text {
     /// The next so many bytes of the message.
     New(usize),
@@ -92,6 +92,8 @@ impl Encoder {
         let (notes, signals) = Default::default();
         let mut envelope = Envelope { news, items: Vec::with_capacity(turn.len()), notes, signals };
         let mut texts = Vec::with_capacity(turn.len());
+        // A crowd's writes follow one another and share their bytes, which then need not be hashed.
+        let mut last = None::<(Bytes, Text)>;
         for (id, down) in turn {
             let item = match down {
                 Down::Signal(signal) => {
@@ -101,7 +103,15 @@ impl Encoder {
                 Down::Write(Write { bytes, mark, notes }) => {
                     let has_notes = !notes.is_empty();
                     envelope.notes.extend(has_notes.then_some(notes));
-                    Item::Write { text: self.name(bytes, &mut texts), mark, has_notes }
+                    let text = match &last {
+                        Some((same, again)) if std::ptr::eq(&same[..], &bytes[..]) => *again,
+                        _ => {
+                            let text = self.name(&bytes, &mut texts);
+                            last = (!matches!(text, Text::New(_))).then_some((bytes, text));
+                            text
+                        }
+                    };
+                    Item::Write { text, mark, has_notes }
                 }
             };
             envelope.items.push((id, item));
@@ -118,21 +128,21 @@ impl Encoder {
         message.into()
     }
 
-    fn name(&mut self, text: Bytes, new: &mut Vec<Bytes>) -> Text {
+    fn name(&mut self, text: &Bytes, new: &mut Vec<Bytes>) -> Text {
         if text.len() < LONG_BYTES {
             let next = self.short.len();
-            match self.short.entry(text) {
+            match self.short.entry(text.clone()) {
                 Entry::Occupied(earlier) => return Text::Again(*earlier.get()),
                 Entry::Vacant(place) => new.push(place.insert_entry(next).key().clone()),
             }
-        } else if let Some(number) = self.numbers.get(&text) {
+        } else if let Some(number) = self.numbers.get(text) {
             return Text::Repeated(*number);
         } else {
             // The write's own bytes may be a part of something much larger, or hold memory that others wait for.
-            let copy = Bytes::copy_from_slice(&text);
+            let copy = Bytes::copy_from_slice(text);
             self.numbers.insert(copy.clone(), self.memory.forgotten + self.memory.texts.len() as u64);
             self.memory.add(copy, |oldest| _ = self.numbers.remove(&oldest));
-            new.push(text);
+            new.push(text.clone());
         }
         Text::New(new[new.len() - 1].len())
     }

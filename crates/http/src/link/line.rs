@@ -12,9 +12,11 @@ use std::sync::atomic::{AtomicI64, AtomicU32};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use sv_limits::{Account, Charge, Class};
+use sv_serve::Bursts;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -29,6 +31,8 @@ const SMALL_BYTES: usize = 8 << 10;
 const TURN_BYTES: usize = 256 << 10;
 /// It has at most this many small ones, so that an edge goes on hearing from the node while it writes them.
 const TURN_WRITES: usize = 4096;
+/// An idle outbox keeps room for at most this many.
+const ROOMY_TURN: usize = 256;
 /// An outbox is charged in steps of this size, so that few writes touch the account.
 const CHARGE_STEP: usize = 256 << 10;
 
@@ -36,7 +40,9 @@ pub type Turn = Vec<(ConversationId, Down)>;
 
 pub struct Outbox {
     queues: Mutex<Queues>,
-    has_news: Notify,
+    bursts: Arc<Bursts>,
+    /// A small write gives this notice at the end of its burst.
+    has_news: Arc<Notify>,
     has_large: Notify,
 }
 
@@ -69,7 +75,7 @@ impl Queues {
 }
 
 impl Outbox {
-    pub fn new(account: &Account) -> Arc<Outbox> {
+    pub fn new(account: &Account, bursts: Arc<Bursts>) -> Arc<Outbox> {
         let (small, large, small_bytes, large_bytes, is_closed) = Default::default();
         let queues = Queues {
             small,
@@ -80,7 +86,12 @@ impl Outbox {
             pace: Pace::new(INTERVAL),
             is_closed,
         };
-        Arc::new(Outbox { queues: Mutex::new(queues), has_news: Notify::new(), has_large: Notify::new() })
+        Arc::new(Outbox {
+            queues: Mutex::new(queues),
+            bursts,
+            has_news: Arc::default(),
+            has_large: Notify::new(),
+        })
     }
 
     pub fn set_interval(&self, interval: Duration) {
@@ -94,8 +105,19 @@ impl Outbox {
         while let Some(end) = pause_until() {
             _ = timeout_at(end, self.has_large.notified()).await;
         }
-        while self.queues.lock().is_empty() {
+        let is_due = |queues: &Queues| !queues.large.is_empty() || queues.small.len() >= TURN_WRITES;
+        // The notice of a write that has been sent may still be there.
+        self.has_news.notified().now_or_never();
+        if !self.queues.lock().is_empty()
+            && (is_due(&self.queues.lock()) || !self.bursts.notify_at_end(&self.has_news))
+        {
+            return;
+        }
+        loop {
             self.has_news.notified().await;
+            if !self.queues.lock().is_empty() {
+                return;
+            }
         }
     }
 
@@ -104,7 +126,10 @@ impl Outbox {
         let all = queues.small.len();
         let mut turn: Turn = match all > TURN_WRITES {
             true => queues.small.drain(..TURN_WRITES).collect(),
-            false => std::mem::take(&mut queues.small).into(),
+            // The next turn is likely to be about as long.
+            false => {
+                std::mem::replace(&mut queues.small, VecDeque::with_capacity(all.min(ROOMY_TURN))).into()
+            }
         };
         if !turn.is_empty() {
             queues.pace.count_message(turn.iter().map(|(id, _)| *id));
@@ -240,10 +265,11 @@ impl Line {
     fn push(&self, down: Down) {
         let LineState { id, outbox, waiting, .. } = &*self.0;
         let (weight, mut queues) = (weight(&down), outbox.queues.lock());
-        let was_empty = queues.is_empty();
+        let (was_empty, is_large) =
+            (queues.is_empty(), length(&down) > SMALL_BYTES || waiting.load(SeqCst) > 0);
         if queues.is_closed {
             return;
-        } else if length(&down) > SMALL_BYTES || waiting.load(SeqCst) > 0 {
+        } else if is_large {
             waiting.fetch_add(1, SeqCst);
             queues.large.push_back((self.clone(), down, weight));
             queues.large_bytes += weight;
@@ -254,7 +280,7 @@ impl Line {
         }
         queues.record();
         drop(queues);
-        if was_empty {
+        if is_large || was_empty && !outbox.bursts.notify_at_end(&outbox.has_news) {
             outbox.has_news.notify_one();
         }
     }
@@ -274,7 +300,8 @@ mod tests {
             (loaded, 1, 10, 15..=21),
             (fleet, 1, 10, 23..=29),
         ] {
-            let (outbox, taken) = (Outbox::new(&Account::new(1 << 30)), Arc::<Mutex<Vec<usize>>>::default());
+            let (outbox, taken) =
+                (Outbox::new(&Account::new(1 << 30), Arc::default()), Arc::<Mutex<Vec<usize>>>::default());
             outbox.set_interval(crate::link::pace::interval_of_node(load, edges));
             let (emptied, counted) = (outbox.clone(), taken.clone());
             tokio::spawn(async move {
@@ -296,10 +323,28 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_bursts_small_writes_go_together_at_its_end_or_once_it_has_lasted_too_long() {
+        let bursts = Arc::<Bursts>::default();
+        tokio::spawn(bursts.clone().watch());
+        for (bytes, ends, waited_ms) in [(10, true, 0), (10, false, 1), (SMALL_BYTES + 1, false, 0)] {
+            let (outbox, burst) = (Outbox::new(&Account::new(1 << 30), bursts.clone()), bursts.begin());
+            let (mut turn, began) = (std::pin::pin!(outbox.await_turn()), Instant::now());
+            for (id, bytes) in [(0, 10), (1, 10), (2, bytes)] {
+                assert!(turn.as_mut().now_or_never().is_none());
+                Line::new(id, outbox.clone())
+                    .write_now(Write { bytes: vec![0; bytes].into(), ..Write::default() });
+            }
+            let _lasting = (!ends).then_some(burst);
+            turn.await;
+            assert_eq!((began.elapsed().as_millis(), outbox.take_turn().len()), (waited_ms, 3));
+        }
+    }
+
     #[test]
     fn what_waits_for_a_stalled_edge_is_charged_unless_it_is_shared() {
         let account = Account::new(1 << 30);
-        let (outbox, common) = (Outbox::new(&account), bytes::Bytes::from(vec![0; 1 << 20]));
+        let (outbox, common) = (Outbox::new(&account, Arc::default()), bytes::Bytes::from(vec![0; 1 << 20]));
         let fill = || {
             for (id, bytes) in (0..1000).zip([4 << 10, 12 << 10].into_iter().cycle()) {
                 let line = Line::new(id, outbox.clone());
@@ -319,7 +364,7 @@ mod tests {
 
     #[test]
     fn a_small_write_overtakes_large_ones_except_those_of_its_own_conversation() {
-        let outbox = Outbox::new(&Account::new(1 << 30));
+        let outbox = Outbox::new(&Account::new(1 << 30), Arc::default());
         let lines = Vec::from_iter((0..101).map(|id| Line::new(id, outbox.clone())));
         let write = |id: usize, bytes| {
             lines[id].write_now(Write { bytes: vec![0; bytes].into(), ..Write::default() })

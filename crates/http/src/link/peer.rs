@@ -8,7 +8,6 @@ use std::task::{Context, Poll};
 use foldhash::fast::FixedState;
 use futures::Stream;
 use parking_lot::Mutex;
-use sv_limits::Account;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::line::{Line, Outbox};
@@ -61,8 +60,8 @@ struct Attended {
 }
 
 impl Peer {
-    pub fn new(account: &Account, attend: Attend) -> Peer {
-        Peer { outbox: Outbox::new(account), attend, conversations: Arc::default() }
+    pub fn new(outbox: Arc<Outbox>, attend: Attend) -> Peer {
+        Peer { outbox, attend, conversations: Arc::default() }
     }
 
     pub fn lines(&self) -> Lines {

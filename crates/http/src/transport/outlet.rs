@@ -1,6 +1,6 @@
 //! A connection that another task may write to while its own has nothing to send.
 
-use std::io::{self, Write};
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
@@ -9,6 +9,8 @@ use futures::FutureExt;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::unconstrained;
+
+use crate::stream::spare;
 
 tokio::task_local! {
     /// The connection to which this task writes a body or a channel. Whenever that is polled, all that it has given is written.
@@ -63,7 +65,7 @@ impl Outlet {
     pub fn write_now(&self, bytes: &[u8]) -> bool {
         let line = &mut *self.0.lock();
         assert!(line.unsent.is_empty(), "a connection is flushed before it is lent again");
-        let chunk = (line.framing == Framing::Chunk).then(|| chunk(bytes));
+        let chunk = (line.framing == Framing::Chunk).then(|| add_chunk(spare::take(), bytes));
         let bytes = chunk.as_deref().unwrap_or(bytes);
         let write = async {
             let (mut transport, context) =
@@ -76,7 +78,9 @@ impl Outlet {
             line.unsent.is_empty() && matches!(transport.poll_flush(context), Poll::Ready(Ok(())))
         };
         // The runtime would otherwise make a busy task's writes pending, as if their sockets were full.
-        unconstrained(write).now_or_never().expect("it awaits nothing")
+        let is_sent = unconstrained(write).now_or_never().expect("it awaits nothing");
+        chunk.into_iter().for_each(spare::give);
+        is_sent
     }
 }
 
@@ -118,10 +122,15 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for Outlet<T> {
 
 /// A piece of a body in HTTP/1.1's chunked encoding.
 pub fn chunk(piece: &[u8]) -> Vec<u8> {
-    let mut chunk = Vec::with_capacity(piece.len() + 16);
+    add_chunk(Vec::new(), piece)
+}
+
+fn add_chunk(mut chunk: Vec<u8>, piece: &[u8]) -> Vec<u8> {
+    chunk.reserve(piece.len() + 16);
     // An empty chunk would end the body.
     if !piece.is_empty() {
-        write!(chunk, "{:x}\r\n", piece.len()).expect("memory takes any write");
+        let digit = |place: u32| b"0123456789abcdef"[piece.len() >> (4 * place) & 15];
+        chunk.extend((0..=piece.len().ilog(16)).rev().map(digit).chain(*b"\r\n"));
         chunk.extend_from_slice(piece);
         chunk.extend_from_slice(b"\r\n");
     }

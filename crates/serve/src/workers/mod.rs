@@ -90,6 +90,7 @@ impl Workers {
         let workers = Arc::new(Workers { log: log.clone(), common, rows, main, all, placement, tasks });
         workers.run(workers.new_node(0), log.read_from_first());
         workers.tasks.lock().spawn(log.fill(events, workers.rows.clone()));
+        workers.tasks.lock().spawn(workers.common.bursts.clone().watch());
         workers.tasks.lock().spawn(Workers::watch(Arc::downgrade(&workers)));
         workers
     }
