@@ -140,6 +140,13 @@ impl Holder {
         }
     }
 
+    /// Whether a worker would do no more than [prolong](Holder::prolong) a handle that it has checked before. The request and
+    /// the handle name no user, and the handle's term has not lapsed.
+    pub fn only_renews_consent(&self, handle: Handle) -> bool {
+        let is_unnamed = |seal: Seal| seal.until != 0 && [seal.user, self.user] == [NOBODY; 2];
+        handle.seal.is_some_and(is_unnamed) && self.lapse(handle).is_none()
+    }
+
     /// Notes in a sealed handle that its client is being given this offset now.
     pub fn with_receipt(&self, handle: Handle, offset: &Offset) -> Handle {
         let receipt = self.receipt(handle, offset, seconds_since_1970());

@@ -179,7 +179,11 @@ impl<'a> Parameters<'a> {
         let is_read = |name: &str| {
             NAMES.contains(&name) && name != "params" || is_numbered_or_part(name) || is_declared(name)
         };
-        for (name, _) in form_urlencoded::parse(self.query.as_bytes()).filter(|(name, _)| !is_read(name)) {
+        // The values are most of the text, and need not be decoded again.
+        let names =
+            self.query.split('&').filter(|it| !it.is_empty()).map(|it| it.split('=').next().unwrap_or(it));
+        let decode = |name| form_urlencoded::parse(str::as_bytes(name)).next().unwrap_or_default().0;
+        for name in names.map(decode).filter(|name| !is_read(name)) {
             let missing = || misspellings::synonym(&name).filter(|ours| !self.has_restriction(ours));
             if let Some(meant) = misspellings::meant(&name, &NAMES).or_else(missing) {
                 let spelling = if meant == "params" { "params[1]" } else { meant };

@@ -50,6 +50,7 @@ struct Stream {
     exchange: Exchange,
     /// Where the last response left the client.
     at: (Position, Option<Witness>),
+    handle: Handle,
 }
 
 fn place(Handle { identity, seal, .. }: Handle, offset: Position) -> Place {
@@ -67,6 +68,9 @@ impl Polls {
         let asked = Instant::now();
         if let Some(stream) = self.take(&question.continuation) {
             let (mut stream, mut is_new) = (stream.filter(|it| it.is_for(&question)), false);
+            if let Some((stream, holder)) = stream.as_mut().zip(question.warrant.holder) {
+                stream.handle = holder.prolong(stream.handle);
+            }
             if stream.is_none() {
                 (stream, is_new) = (Box::pin(Stream::open(upstream, &question, drain.clone())).await, true);
             }
@@ -139,22 +143,28 @@ impl Stream {
         let exchange = timeout(poll.settings.heartbeat / 4, Exchange::follow(upstream, question, drain))
             .await
             .ok()??;
-        Some(Box::new(Stream { exchange, at: Default::default() }))
+        Some(Box::new(Stream {
+            handle: exchange.question().continuation.handle?,
+            exchange,
+            at: Default::default(),
+        }))
     }
 
-    /// Whether the poll adds nothing to what the stream was admitted with, and allows all that the stream will send.
+    /// Whether the poll adds nothing to what the stream was admitted with but a proxy's consent, and allows all that the stream will send.
     fn is_for(&self, Question { warrant, continuation: poll, .. }: &Question) -> bool {
         let Question { warrant: own, continuation: stream, .. } = self.exchange.question();
         let is_same_holder = match (warrant.holder, own.holder, poll.handle) {
             (Some(new), Some(old), Some(handle)) => {
-                new.during(None) == old.during(None) && new.prolong(handle) == handle
+                new.during(None) == old.during(None)
+                    && (new.prolong(handle) == handle || new.only_renews_consent(handle))
             }
             (new, old, _) => new == old,
         };
         let ends_in_time =
             poll.expiry.is_none_or(|end| stream.expiry.is_some_and(|it| it.0 <= end.0 + EXPIRY_ERROR));
-        let client = |it: &Continuation| (it.handle, it.expired_handle, it.lift, it.grows_from);
+        let client = |it: &Continuation| (it.expired_handle, it.lift, it.grows_from);
         (&poll.offset, poll.witness) == (&Offset::Through(self.at.0), self.at.1)
+            && poll.handle == Some(self.handle)
             && client(poll) == client(stream)
             && is_same_holder
             && ends_in_time
@@ -183,7 +193,7 @@ impl Stream {
         body.push(b']');
         let Mark { position, witness, .. } = mark;
         self.at = (position, witness);
-        let (handle, body) = (self.exchange.question().continuation.handle?, Body::Whole(body.into()));
+        let (handle, body) = (self.handle, Body::Whole(body.into()));
         metrics::counter!("sharedview_streamed_polls_total").increment(1);
         let reply =
             Reply { plan: None, handle, offset: Offset::Through(position), witness, up_to_date: true, body };
