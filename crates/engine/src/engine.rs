@@ -105,6 +105,7 @@ impl Engine {
                 self.catch_up(Member { only_hydrates: true, ..member }, Some(subscription))
             }
             Input::Await(id) => self.live.await_frontier(shared, worker, id),
+            Input::GiveUp(id) => self.live.fall_behind(worker, id, "hot_rows"),
             Input::Page { read, page } => {
                 if worker.reads.get(read).is_some() {
                     worker.reads.unanswered_since = None;
@@ -216,6 +217,12 @@ impl Engine {
         held.sort_unstable();
         held.dedup_by_key(|(plan, _)| *plan);
         held.into_iter()
+    }
+
+    /// The live subscriptions that are short of a position, and whose backlog is mostly versions of a few rows. Each has the
+    /// number of those changes, and the bytes of one.
+    pub fn outrun(&self, before: Position) -> Vec<(SubscriptionId, [usize; 2])> {
+        self.live.outrun(self.shared(), before)
     }
 
     /// Whether the subscription has this very plan, and these constants.

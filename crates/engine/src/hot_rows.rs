@@ -7,7 +7,7 @@ use crate::ids::Set;
 
 /// Fewer changes than this say nothing, and more are not looked at.
 pub const FEWEST_CHANGES: usize = 256;
-pub const MOST_CHANGES: usize = 2048;
+pub const MOST_CHANGES: usize = 1024;
 const VERSIONS_PER_ROW: usize = 8;
 
 /// Whether the first of the changes are many versions of each of their rows. A change may be listed more than once.

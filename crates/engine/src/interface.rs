@@ -68,6 +68,8 @@ pub enum Input {
     /// Asks for an [`Effect::Deliver`] once a live subscription has reached the present frontier, even if it has
     /// no events.
     Await(SubscriptionId),
+    /// Makes a subscription that is [outrun](crate::Engine::outrun) fall behind. It is live again at the head once it is asked for.
+    GiveUp(SubscriptionId),
     Page {
         read: ReadId,
         page: Page,

@@ -23,8 +23,6 @@ pub struct Shared {
     /// How many ticks there have been.
     pub tick: u64,
     pub horizon: Horizon,
-    /// The frontier of about a second ago. A subscription that is short of it is not keeping up.
-    pub overdue: Position,
     pub epoch: Epoch,
     pub catalog: Arc<Catalog>,
     /// How much of the log has been applied.
@@ -50,7 +48,6 @@ impl Shared {
             tuning,
             tick,
             horizon,
-            overdue: Position::default(),
             epoch,
             catalog,
             mark,

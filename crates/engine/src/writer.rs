@@ -26,8 +26,6 @@ use crate::worker::Worker;
 
 /// One batch may spend as much on the caches of all plans together as on those of this many.
 const BUSY_PLANS: usize = 4;
-/// The age of [`Shared::overdue`].
-const OVERDUE_TICKS: usize = 10;
 
 /// What a batch has changed, as far as that may concern one plan's subscriptions.
 #[derive(Default)]
@@ -66,7 +64,7 @@ impl Writer {
     pub fn start(&mut self, Checkpoint { epoch, position, catalog }: Checkpoint) {
         let shared = &mut self.shared;
         (shared.epoch, shared.catalog, shared.mark) = (epoch, catalog, Mark::whole(position));
-        (shared.horizon.position, shared.overdue) = Default::default();
+        shared.horizon.position = Position::default();
         shared.empty = EmptyGroups::new(Directories::new(shared.tuning.clone()));
         self.ticks.clear();
     }
@@ -184,8 +182,6 @@ impl Writer {
         let shared = &mut self.shared;
         shared.tick += 1;
         self.ticks.push_back((now, Horizon { position: shared.frontier(), tick: shared.tick }));
-        shared.overdue =
-            self.ticks.iter().nth_back(OVERDUE_TICKS).map(|it| it.1.position).unwrap_or_default();
         let keep = if shared.is_history_full() { self.ticks.len() / 2 } else { usize::MAX };
         while let Some(&(then, horizon)) = self.ticks.front()
             && (now - then >= shared.tuning.limits.lease || self.ticks.len() > keep)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_engine::{Event, Progress};
+use sv_engine::{Event, Progress, TICK};
 use sv_lens::Memory;
 use sv_model::{Position, Witness};
 use sv_query::Plan;
@@ -54,8 +54,8 @@ pub struct Feed {
     /// It has had no event after this position.
     quiet_since: Position,
     backlog: Backlog,
-    /// The fewest ticks by which it has been behind with hot rows, since it was last current.
-    least_lag: Option<u16>,
+    /// How many ticks it may fall behind [hot rows](crate::heat) before it is weighed. It is zero until it meets any.
+    patience: u16,
 }
 
 /// Some events that follow a feed's place, and where they lead.
@@ -95,7 +95,7 @@ impl Feed {
             pages_asked,
             pages_inside: 0,
             backlog: Backlog::default(),
-            least_lag: None,
+            patience: 0,
             catching_up,
             memory,
         }
@@ -283,7 +283,9 @@ impl Feed {
             }
         };
         let step = Step { events: events.unwrap_or_default(), reached, is_newest };
-        let step = if self.is_outrun_by(&step.events) { None } else { self.narrow_now(step) };
+        self.look_for_hot_rows(&step.events);
+        let is_outrun = !step.events.is_empty() && self.time_left().is_some_and(|it| it.is_zero());
+        let step = if is_outrun { None } else { self.narrow_now(step) };
         if step.as_ref().is_none_or(|step| !step.is_newest) {
             self.drained_at = None;
         }
@@ -302,31 +304,45 @@ impl Feed {
     pub(crate) fn next_page(&mut self) -> impl Future<Output = (Feed, Result<Chunk, Refusal>)> + use<> {
         let mut feed = Feed { memory: self.memory.take(), ..self.fork() };
         async move {
-            if feed.gives_up().await {
-                return (feed, Err(Refusal::Refetch("too_far_behind")));
-            } else if feed.memory.is_some() {
-                let chunk = feed.advance(Until::Nothing).await;
-                feed.is_current &= feed.progress.complete() >= feed.head;
-                return (feed, chunk);
+            while !feed.gives_up().await {
+                let page = match feed.time_left() {
+                    None => Some(feed.page().await),
+                    Some(time) => Box::pin(timeout(time.max(TICK), feed.page_or_tail())).await.ok(),
+                };
+                if let Some(page) = page {
+                    return (feed, page);
+                }
             }
-            // The rest of a transaction could be a whole team's rows, and the channel's other shapes are waiting.
-            if feed.is_deep_in_transaction() && feed.client.may_sum_again()
-                || feed.progress.is_before_large_move() && Box::pin(feed.client.sums_quickly()).await
-            {
-                return (feed, Err(Refusal::Refetch("too_far_behind")));
-            }
-            let mut page = feed.catch_up().await.map(|step| feed.pass(step));
-            if feed.is_inside_transaction()
-                && feed.pages_asked.is_power_of_two()
-                && page
-                    .as_ref()
-                    .is_ok_and(|it| it.events.len() * feed.pages_asked as usize > LONG_TRANSACTION_ROWS)
-                && Box::pin(feed.client.sums_quickly()).await
-            {
-                page = Err(Refusal::Refetch("too_far_behind"));
-            }
-            (feed, page)
+            (feed, Err(Refusal::Refetch("too_far_behind")))
         }
+    }
+
+    /// One that has stopped only to be weighed may still be within its tail.
+    async fn page_or_tail(&mut self) -> Result<Chunk, Refusal> {
+        match self.memory.is_none() && !self.is_behind_tail() {
+            true => self.advance(Until::Nothing).await,
+            false => self.page().await,
+        }
+    }
+
+    async fn page(&mut self) -> Result<Chunk, Refusal> {
+        if self.memory.is_some() {
+            let chunk = self.advance(Until::Nothing).await;
+            self.is_current &= self.progress.complete() >= self.head;
+            return chunk;
+        }
+        // The rest of a transaction could be a whole team's rows, and the channel's other shapes are waiting.
+        if self.is_deep_in_transaction() && self.client.may_sum_again()
+            || self.progress.is_before_large_move() && Box::pin(self.client.sums_quickly()).await
+        {
+            return Err(Refusal::Refetch("too_far_behind"));
+        }
+        let page = self.catch_up().await.map(|step| self.pass(step))?;
+        let is_long = self.is_inside_transaction()
+            && self.pages_asked.is_power_of_two()
+            && page.events.len() * self.pages_asked as usize > LONG_TRANSACTION_ROWS
+            && Box::pin(self.client.sums_quickly()).await;
+        if is_long { Err(Refusal::Refetch("too_far_behind")) } else { Ok(page) }
     }
 
     async fn advance(&mut self, mut until: Until) -> Result<Chunk, Refusal> {
@@ -434,7 +450,7 @@ impl Feed {
         };
         let (events, reached) = self.client.front.held_pages.hand_over(page);
         self.note_backlog(&events);
-        self.is_outrun_by(&events);
+        self.look_for_hot_rows(&events);
         let earlier_pages = if reached.begun() == self.progress.begun() { self.pages_inside } else { 0 };
         self.pages_inside = earlier_pages.saturating_add(1);
         let is_current = matches!(reached, Progress::Through(position) if position >= self.head);
@@ -443,7 +459,7 @@ impl Feed {
 
     fn note_events(&mut self, events: &[Event]) {
         if self.is_current {
-            (self.backlog, self.least_lag) = (Backlog::Recent, None);
+            (self.backlog, self.patience) = (Backlog::Recent, 0);
         }
         self.quiet_since = events.last().map_or(self.quiet_since, |last| last.candidate.position);
     }

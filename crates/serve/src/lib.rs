@@ -36,6 +36,7 @@ mod fetches;
 mod forms;
 mod front;
 mod hearing;
+mod heat;
 mod held_pages;
 mod homes;
 mod inspection;

@@ -43,6 +43,11 @@ impl RecentFrontiers {
         self.frontiers.lock().clear();
     }
 
+    /// The frontier of so many ticks ago, or zero.
+    pub fn ticks_ago(&self, ticks: usize) -> Position {
+        self.frontiers.lock().iter().nth_back(ticks).copied().unwrap_or_default()
+    }
+
     /// How many ticks ago the node reached the position, unless that is the whole grace period.
     pub fn ticks_since(&self, position: Position) -> Option<usize> {
         let frontiers = self.frontiers.lock();

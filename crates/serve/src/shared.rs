@@ -10,6 +10,7 @@ use sv_model::{Catalog, Lineage, Position};
 use sv_query::Plan;
 use tokio::sync::Notify;
 
+use crate::heat::Heat;
 use crate::kept_shape::KeptShape;
 use crate::listeners::{Listeners, Wakeup};
 use crate::named_shapes::Named;
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     /// Who pays for its ticks, as `Subscription::pay_for_ticks` has arranged.
     pub payer: Mutex<Option<sv_ports::Tab>>,
     pub weights: Weights,
+    pub heat: Heat,
     /// It is set once a client has stayed connected.
     pub shape: OnceLock<KeptShape>,
     /// It is set by the first client of a named shape.
@@ -126,6 +128,7 @@ impl Shared {
             source_bytes,
             payer: Mutex::default(),
             weights,
+            heat: Heat::default(),
             shape: OnceLock::new(),
             named: OnceLock::new(),
             tag: Tag::default(),

@@ -60,6 +60,7 @@ impl Upkeep {
         };
         state.end_idle_subscriptions(linger, is_returning);
         state.end_late_scans();
+        state.give_up_outrun();
         state.end_excess(lag);
         node.has_ended_scans.store(state.has_ended_scans(), Relaxed);
         state.step(Input::Tick);

@@ -60,15 +60,8 @@ impl Pending {
         self.routed.iter().map(|(after, _)| *after).chain(self.running.as_ref().map(|it| it.0.after)).min()
     }
 
-    fn is_long(&self) -> bool {
-        self.routed.len() > 1
-            && self.routed.iter().map(|(_, it)| it.rows()).sum::<usize>() >= hot_rows::FEWEST_CHANGES
-    }
-
-    fn has_hot_rows(&self) -> bool {
-        let mut changes = Vec::new();
-        self.routed.iter().for_each(|(_, bundle)| bundle.list(&mut changes, hot_rows::MOST_CHANGES));
-        are_of_hot_rows(changes)
+    fn rows(&self) -> usize {
+        self.routed.iter().map(|(_, it)| it.rows()).sum()
     }
 }
 
@@ -189,7 +182,6 @@ impl Deliveries {
         if self.pending.capacity() > 16 * (self.pending.len() + 16) {
             self.pending.shrink_to(2 * self.pending.len());
         }
-        self.drop_outrun(shared, worker);
         self.twins.tick(shared, worker);
         self.forget_skipped_if_current(barriers);
         let old = self.fences.tick(shared);
@@ -201,23 +193,28 @@ impl Deliveries {
         );
     }
 
-    /// Ends live delivery for the subscriptions that are late with [hot rows](hot_rows). Their clients catch up if they can, and
-    /// those who start again find the subscription at the head.
-    fn drop_outrun(&mut self, shared: &Shared, worker: &mut Worker) {
-        let is_late = |it: &Pending| it.decided().is_some_and(|at| at < shared.overdue) && it.is_long();
-        let mut late = Vec::from_iter(self.pending.iter().filter(|(_, it)| is_late(it)).map(|(id, _)| *id));
+    /// Those that have yet to decide [hot rows](hot_rows) from before a position, each with the number of its changes and the
+    /// bytes of one.
+    pub fn outrun(&self, shared: &Shared, before: Position) -> Vec<(SubscriptionId, [usize; 2])> {
+        let is_late = |it: &Pending| {
+            it.routed.len() > 1
+                && it.decided().is_some_and(|at| at < before)
+                && it.rows() >= hot_rows::FEWEST_CHANGES
+        };
+        let mut late = Vec::from_iter(self.pending.iter().filter(|(_, it)| is_late(it)));
         let first = (shared.tick as usize * BACKLOGS_PER_TICK).checked_rem(late.len()).unwrap_or(0);
         late.rotate_left(first);
-        let mut in_vain = 0;
-        for id in late {
-            if in_vain == BACKLOGS_PER_TICK {
+        let mut found = Vec::new();
+        for (looked_at, (id, pending)) in late.into_iter().enumerate() {
+            let mut changes = Vec::new();
+            pending.routed.iter().for_each(|(_, it)| it.list(&mut changes, hot_rows::MOST_CHANGES));
+            if are_of_hot_rows(changes.iter().copied()) {
+                found.push((*id, [pending.rows(), changes[0].row_bytes()]));
+            } else if looked_at + 1 - found.len() == BACKLOGS_PER_TICK {
                 break;
-            } else if self.pending[&id].has_hot_rows() {
-                self.fall_behind(worker, id, "hot_rows");
-            } else {
-                in_vain += 1;
             }
         }
+        found
     }
 
     /// Lets go of all the rows that are kept only because windows were spared them. Returns whether there were any.

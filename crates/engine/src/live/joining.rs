@@ -74,6 +74,11 @@ impl Live {
             .chain(self.barriers.plans().filter_map(|plan| Some((plan, self.barriers.of(plan).earliest()?))))
     }
 
+    /// [`Deliveries::outrun`] for all plans.
+    pub fn outrun(&self, shared: &Shared, before: Position) -> Vec<(SubscriptionId, [usize; 2])> {
+        self.deciding.iter().flat_map(|plan| self.by_plan[plan].outrun(shared, before)).collect()
+    }
+
     /// The memory of all plans' lists of rows to decide.
     pub fn routed_bytes(&self) -> usize {
         self.deciding.iter().map(|plan| self.by_plan[plan].bytes()).sum()

@@ -119,3 +119,20 @@ fn a_node_that_is_late_puts_live_changes_before_first_syncs() {
         "{alone} turns alone, {prompt} if prompt, and {late} if late"
     );
 }
+
+#[test]
+fn a_late_subscription_is_outrun_only_by_many_versions_of_few_rows() {
+    for (changes, rows, is_outrun) in [(1000, 3, true), (1000, 500, false), (100, 1, false)] {
+        let node = &mut node_with([].into_iter());
+        let (reader, began) = (follow(node, "project = 1"), node.engine.mark().frontier());
+        for version in 0..changes {
+            node.log.extend(node.database.commit([row(0, version % rows, [1, version])], usize::MAX));
+            node.follow_all();
+        }
+        assert!(node.engine.outrun(began).is_empty());
+        let outrun = node.engine.outrun(node.engine.mark().frontier());
+        assert_eq!(outrun.first().map(|(id, [count, _])| (*id, *count)), is_outrun.then_some((reader, 1000)));
+        outrun.iter().for_each(|(id, _)| node.step(Input::GiveUp(*id)));
+        assert_eq!(node.engine.position_of(reader).is_none(), is_outrun);
+    }
+}

@@ -225,3 +225,22 @@ fn key_of(cipher: &Cipher, shape: &Shape) -> [u8; 32] {
 fn number(hash: [u8; 32]) -> u64 {
     u64::from_le_bytes(*hash.first_chunk().expect("32 bytes"))
 }
+
+#[test]
+fn only_an_unnamed_streams_consent_is_renewed_without_a_worker_and_never_across_a_lapse() {
+    let term = |since: u32| Some(Term::of(&serde_json::json!({ "iat": since, "exp": since + 300 })));
+    let holder = |user| Holder::behind_proxy(&Cipher::new("secret"), &Shape::default(), user);
+    let (epoch, since, incarnation) = Default::default();
+    let identity = sv_serve::Identity { epoch, query: 1, version: 1, since };
+    let bare = Handle { identity, incarnation, table: sv_model::TableId(1), salt: 0, paths: 0, seal: None };
+    for (first, next, renews) in [
+        ((None, term(1000)), (None, term(1030)), true),
+        ((None, term(1000)), (None, term(1400)), false),
+        ((None, None), (None, term(1030)), false),
+        ((Some("ada"), term(1000)), (None, term(1030)), false),
+        ((None, term(1000)), (Some("ada"), term(1030)), false),
+    ] {
+        let handle = holder(first.0).during(first.1).seal(bare, since);
+        assert_eq!(holder(next.0).during(next.1).only_renews_consent(handle), renews);
+    }
+}

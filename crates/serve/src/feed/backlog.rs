@@ -3,26 +3,27 @@
 //! Transactions are never merged. So a row that changes thousands of times a second can give its readers more versions than
 //! they or their node can ever get through, and the work of trying makes other tenants late.
 //!
-//! A shape gives up in two cases. It is still behind by the grace period after trying for some seconds. Or it is later than we
-//! promise, is losing ground, and what it lacks is mostly versions of a few rows.
+//! A shape gives up in two cases. It is later than we promise, and is losing ground to [hot rows](crate::heat). Or it is still
+//! behind by the grace period after trying for some seconds, whatever its changes are.
 
 use std::time::Duration;
 
-use sv_engine::{Event, TICK, are_of_hot_rows};
+use sv_engine::{Event, Progress, TICK, are_of_hot_rows};
 use tokio::time::Instant;
 
 use super::Feed;
-use crate::lag::PROMISED_DELAY;
+use crate::heat::LATE_TICKS;
+use crate::tail::Found;
 use crate::weighing::{ROWS_FACTOR, weigh_rows, weight_of};
 
 /// A client that has merely been asleep catches up within this time, and so is sent all that it missed.
 const TRYING_TIME: Duration = Duration::from_secs(5);
 /// With fewer changes than this in that time, something else is holding it up, and would hold up a refetch too.
 const LEAST_BYTES: u64 = 256 << 10;
-/// A shape has lost ground if its lag has grown by this much.
-const LOST_TIME: Duration = Duration::from_millis(500);
-/// It is not worth asking how late a shorter part of the stream is.
-const FEW_EVENTS: usize = 128;
+/// A shape that has yet to be current is losing ground once its lag has grown by so many ticks.
+const LOST_TICKS: usize = 10;
+/// A shorter part of the stream is soon dealt with.
+const FEW_EVENTS: usize = 256;
 
 #[derive(Clone, Copy, Default)]
 pub(super) enum Backlog {
@@ -36,8 +37,6 @@ pub(super) enum Backlog {
         bytes: u64,
         next: u64,
     },
-    /// It is losing ground to hot rows, and lacks about so many bytes.
-    Outrun(u64),
     Hopeless,
 }
 
@@ -55,42 +54,68 @@ impl Feed {
         };
     }
 
-    /// Takes note of the events that come next, which are its scope's if the query is narrowed. Returns whether it must now
-    /// ask whether it [gives up](Feed::gives_up).
-    pub(super) fn is_outrun_by(&mut self, events: &[Event]) -> bool {
+    /// The events come next, and are its scope's if the query is narrowed.
+    pub(super) fn look_for_hot_rows(&self, events: &[Event]) {
+        let heat = &self.client.shared.heat;
         if events.len() >= FEW_EVENTS
-            && let [first, last] = [0, events.len() - 1].map(|index| events[index].candidate.position)
-            && let Some(lag) =
-                self.client.front.recent.ticks_since(first).and_then(|it| u16::try_from(it).ok())
+            && let [first, last] = [0, events.len() - 1].map(|index| &events[index].candidate)
+            && first.position.max(heat.last()) < last.position
+            && are_of_hot_rows(events.iter().map(|it| &*it.candidate))
         {
-            let least = *self.least_lag.insert(self.least_lag.map_or(lag, |least| least.min(lag)));
-            let [lag, least] = [lag, least].map(|ticks| TICK * u32::from(ticks));
-            if lag >= PROMISED_DELAY.max(least + LOST_TIME)
-                && are_of_hot_rows(events.iter().map(|it| &*it.candidate))
-            {
-                let rest = self.client.head().max(last).0 - first.0;
-                let bytes = weight_of(events).saturating_mul(rest) / (last.0 - first.0).max(1);
-                if bytes >= LEAST_BYTES {
-                    (self.backlog, self.least_lag) = (Backlog::Outrun(bytes), None);
-                }
-            }
+            heat.note(
+                &self.client.front.recent,
+                [first.position, last.position],
+                [events.len(), last.row_bytes()],
+            );
         }
-        matches!(self.backlog, Backlog::Outrun(_))
+    }
+
+    fn lack_of_hot_rows(&self) -> Option<(usize, u64)> {
+        self.client.shared.heat.after(&self.client.front.recent, self.progress.complete())
+    }
+
+    /// If it lacks versions of hot rows, how long it may stay where it is before it must ask whether it [gives up](Feed::gives_up).
+    pub(super) fn time_left(&mut self) -> Option<Duration> {
+        let (lag, _) = self.lack_of_hot_rows()?;
+        if self.patience == 0 {
+            let trying = if matches!(self.backlog, Backlog::Admitted) { lag + LOST_TICKS } else { 0 };
+            self.be_patient_for(LATE_TICKS.max(trying));
+        }
+        Some(TICK * usize::from(self.patience).saturating_sub(lag) as u32)
+    }
+
+    fn be_patient_for(&mut self, ticks: usize) {
+        self.patience = ticks.try_into().unwrap_or(u16::MAX);
     }
 
     /// Whether its backlog is hopeless, and is several times its result. Any failure gives `false`.
     pub(super) async fn gives_up(&mut self) -> bool {
-        let (bytes, otherwise) = match self.backlog {
-            Backlog::Old { since, bytes, next } if bytes >= next && since.elapsed() >= TRYING_TIME => {
-                (bytes, Backlog::Old { since, bytes, next: 2 * bytes })
+        let outrun = self.time_left().filter(Duration::is_zero).and_then(|_| {
+            let shared = &self.client.shared;
+            let later = shared.tail.lock().after(&Progress::Through(shared.heat.last()));
+            if let Found::Events(events, ..) = later {
+                self.look_for_hot_rows(&events);
             }
-            Backlog::Outrun(bytes) => (bytes, Backlog::Recent),
+            self.lack_of_hot_rows()
+        });
+        let bytes = match (outrun, self.backlog) {
+            (Some((lag, bytes)), _) => {
+                self.be_patient_for(lag + lag / 2);
+                bytes
+            }
+            (_, Backlog::Old { since, bytes, next }) if bytes >= next && since.elapsed() >= TRYING_TIME => {
+                self.backlog = Backlog::Old { since, bytes, next: 2 * bytes };
+                bytes
+            }
             _ => return false,
         };
         let most = bytes / ROWS_FACTOR;
-        let is_hopeless = self.plan().charge != sv_query::Charge::Bytes
-            && Box::pin(weigh_rows(&self.client, self.client.head(), most)).await.is_some_and(|it| it < most);
-        self.backlog = if is_hopeless { Backlog::Hopeless } else { otherwise };
+        if bytes >= LEAST_BYTES
+            && self.plan().charge != sv_query::Charge::Bytes
+            && Box::pin(weigh_rows(&self.client, self.client.head(), most)).await.is_some_and(|it| it < most)
+        {
+            self.backlog = Backlog::Hopeless;
+        }
         self.is_hopeless()
     }
 

@@ -1,4 +1,5 @@
-//! Ends the subscriptions that are beyond the node's [capacity](crate::capacity).
+//! Gives up the work that the node cannot get through: subscriptions beyond its [capacity](crate::capacity), and backlogs of
+//! [hot rows](crate::heat).
 
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,9 +8,19 @@ use sv_engine::Input;
 
 use super::State;
 use crate::capacity::OVER_CAPACITY;
+use crate::heat::LATE_TICKS;
 use crate::lag::Lag;
 
 impl State {
+    /// It is called at each tick. A client that starts again then finds its subscription at the head.
+    pub fn give_up_outrun(&mut self) {
+        let span = [self.front.recent.ticks_ago(LATE_TICKS), self.engine.mark().frontier()];
+        for (id, changes) in self.engine.outrun(span[0]) {
+            self.tails[id].heat.note(&self.front.recent, span, changes);
+            self.step(Input::GiveUp(id));
+        }
+    }
+
     /// It is called at each tick. Those with no client go first, then those furthest behind, and then the newest.
     pub fn end_excess(&mut self, lag: &Lag) {
         let excess = self.capacity.tick(lag, self.engine.mark().frontier(), self.subscriptions.len());

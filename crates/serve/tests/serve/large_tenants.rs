@@ -276,6 +276,43 @@ async fn a_channel_that_cannot_get_through_a_hot_rows_versions_refetches_and_one
     }
 }
 
+/// The channel is not read for some time, in which there are 3,000 commits a second.
+#[tokio::test(start_paused = true)]
+async fn a_channel_refetches_once_hot_rows_have_made_it_later_than_we_promise() {
+    for (narrowing, rows, quiet_seconds, tenths, refetches) in [
+        ("NARROWED BY", 1, 0, 30, true),
+        ("AND", 1, 0, 30, true),
+        ("NARROWED BY", 1, 10, 15, false),
+        ("NARROWED BY", TASKS_PER_PROJECT, 0, 30, false),
+    ] {
+        let (world, serve) = three_teams().await;
+        world.commit([join(0, 0)]);
+        let filter = format!("{} {narrowing} id < 7", visible_to(0));
+        let mut channel = Channel::open(&serve).unwrap();
+        channel.resume(0, tasks(&serve, &filter), synced(&serve, &filter).await);
+        checkpoint(&mut channel).await;
+        pass_time(&world, quiet_seconds).await;
+        let mut end = Position::default();
+        for tenth in 0..tenths {
+            let versions = 300 * tenth..300 * (tenth + 1);
+            end = world.commit_each(versions.map(|it| put(TASKS, it % rows * 6, 0, 10 + it)));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        let ending = loop {
+            match channel.next().await.unwrap() {
+                Update::Ended(_, rejection) => break Some(rejection.refusal),
+                Update::Changes(_, Some(checkpoint)) if checkpoint.position >= end => break None,
+                Update::Changes(..) => channel.request_checkpoint(),
+            }
+        };
+        assert_eq!(
+            ending,
+            refetches.then_some(Refusal::Refetch("too_far_behind")),
+            "{narrowing} {rows} {tenths}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_count_behind_a_role_is_shared_by_all_who_have_it_and_follows_the_role() {
     let (world, serve) = three_teams().await;
