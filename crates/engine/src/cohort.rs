@@ -541,6 +541,15 @@ impl Cohort {
         };
         for _ in 0..advances.len() {
             let (id, mut advance) = advances.pop_front().expect("they were counted");
+            let is_abandoned =
+                |all: &Vec<Member>| all.iter().all(|it| worker.abandoned.contains(&it.request));
+            if !worker.abandoned.is_empty()
+                && advance.window().is_none()
+                && self.members.get(&id).is_some_and(is_abandoned)
+            {
+                self.refuse(worker, id, Reason::TooSlow);
+                continue;
+            }
             match advance.run(shared, worker, budget) {
                 Ok(Turn::Waiting) => advances.push_back((id, advance)),
                 Ok(Turn::Paused) => {

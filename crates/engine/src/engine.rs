@@ -106,6 +106,7 @@ impl Engine {
             }
             Input::Await(id) => self.live.await_frontier(shared, worker, id),
             Input::GiveUp(id) => self.live.fall_behind(worker, id, "hot_rows"),
+            Input::Abandoned(requests) => worker.abandoned = requests.into_iter().collect(),
             Input::Page { read, page } => {
                 if worker.reads.get(read).is_some() {
                     worker.reads.unanswered_since = None;

@@ -70,6 +70,8 @@ pub enum Input {
     Await(SubscriptionId),
     /// Makes a subscription that is [outrun](crate::Engine::outrun) fall behind. It is live again at the head once it is asked for.
     GiveUp(SubscriptionId),
+    /// Nobody wants these pages of catch-up any more, so they may be refused. It replaces the last such list.
+    Abandoned(Vec<RequestId>),
     Page {
         read: ReadId,
         page: Page,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use sv_model::{Catalog, Page, Position, Priority, Want};
 
 use crate::budget::Budget;
-use crate::ids::{Map, PlanId, ReadId, RequestId, SubscriptionId};
+use crate::ids::{Map, PlanId, ReadId, RequestId, Set, SubscriptionId};
 use crate::interface::{Counters, Effect, Ending, ReadRequest, Reason};
 use crate::loads::Asker;
 use crate::margins::Windows;
@@ -31,6 +31,8 @@ pub struct Worker {
     pub scheduler: Scheduler,
     /// Tasks that can go on only when the rest of a large transaction has arrived.
     pub parked: Vec<Task>,
+    /// See [`Input::Abandoned`](crate::Input::Abandoned).
+    pub abandoned: Set<RequestId>,
     pub counters: Counters,
     /// What the writer has yet to do for it.
     pub requests: Vec<Request>,
@@ -51,6 +53,7 @@ impl Worker {
             reads,
             scheduler,
             parked,
+            abandoned: Set::default(),
             counters,
             requests,
             to_hydrate,

@@ -5,11 +5,12 @@
 mod backlog;
 mod narrowed;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_engine::{Event, Progress, TICK};
+use sv_engine::{Event, Progress};
 use sv_lens::Memory;
 use sv_model::{Position, Witness};
 use sv_query::Plan;
@@ -35,6 +36,8 @@ const LONG_TRANSACTION_BYTES: usize = 4 << 20;
 /// How long a heartbeat waits to hear whether its subscription is further than its lane.
 const REPORT_PATIENCE: Duration = Duration::from_millis(100);
 
+const TOO_FAR_BEHIND: Refusal = Refusal::Refetch("too_far_behind");
+
 pub struct Feed {
     client: Client,
     progress: Progress,
@@ -54,7 +57,7 @@ pub struct Feed {
     /// It has had no event after this position.
     quiet_since: Position,
     backlog: Backlog,
-    /// How many ticks it may fall behind [hot rows](crate::heat) before it is weighed. It is zero until it meets any.
+    /// How many ticks it may fall behind [hot rows](crate::heat) before it is weighed. It is zero while it is current.
     patience: u16,
 }
 
@@ -75,6 +78,15 @@ enum Until {
     Progress,
     /// Only a catch-up.
     Nothing,
+}
+
+/// The outcome of some work, unless it is interrupted first.
+async fn unless<T>(interruption: Option<impl Future>, work: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        outcome = work => Some(outcome),
+        Some(_) = futures::future::OptionFuture::from(interruption) => None,
+    }
 }
 
 impl Feed {
@@ -284,7 +296,7 @@ impl Feed {
         };
         let step = Step { events: events.unwrap_or_default(), reached, is_newest };
         self.look_for_hot_rows(&step.events);
-        let is_outrun = !step.events.is_empty() && self.time_left().is_some_and(|it| it.is_zero());
+        let is_outrun = !step.events.is_empty() && self.is_outrun();
         let step = if is_outrun { None } else { self.narrow_now(step) };
         if step.as_ref().is_none_or(|step| !step.is_newest) {
             self.drained_at = None;
@@ -305,28 +317,31 @@ impl Feed {
         let mut feed = Feed { memory: self.memory.take(), ..self.fork() };
         async move {
             while !feed.gives_up().await {
-                let page = match feed.time_left() {
-                    None => Some(feed.page().await),
-                    Some(time) => Box::pin(timeout(time.max(TICK), feed.page_or_tail())).await.ok(),
-                };
+                let page = unless(feed.outrun(), pin!(feed.page())).await;
                 if let Some(page) = page {
                     return (feed, page);
                 }
             }
-            (feed, Err(Refusal::Refetch("too_far_behind")))
+            (feed, Err(TOO_FAR_BEHIND))
         }
     }
 
-    /// One that has stopped only to be weighed may still be within its tail.
-    async fn page_or_tail(&mut self) -> Result<Chunk, Refusal> {
-        match self.memory.is_none() && !self.is_behind_tail() {
-            true => self.advance(Until::Nothing).await,
-            false => self.page().await,
+    /// [`Feed::next`] for a shape that is being admitted to a channel.
+    pub(crate) async fn first(&mut self) -> Result<Chunk, Refusal> {
+        loop {
+            if let Some(chunk) = unless(self.outrun(), pin!(self.next())).await {
+                return chunk;
+            } else if Box::pin(self.gives_up()).await {
+                return Err(TOO_FAR_BEHIND);
+            }
         }
     }
 
     async fn page(&mut self) -> Result<Chunk, Refusal> {
-        if self.memory.is_some() {
+        // One that has stopped only to be weighed may still be within its tail.
+        if self.memory.is_some()
+            || self.client.shared.heat.last() > self.progress.complete() && !self.is_behind_tail()
+        {
             let chunk = self.advance(Until::Nothing).await;
             self.is_current &= self.progress.complete() >= self.head;
             return chunk;
@@ -335,14 +350,14 @@ impl Feed {
         if self.is_deep_in_transaction() && self.client.may_sum_again()
             || self.progress.is_before_large_move() && Box::pin(self.client.sums_quickly()).await
         {
-            return Err(Refusal::Refetch("too_far_behind"));
+            return Err(TOO_FAR_BEHIND);
         }
         let page = self.catch_up().await.map(|step| self.pass(step))?;
         let is_long = self.is_inside_transaction()
             && self.pages_asked.is_power_of_two()
             && page.events.len() * self.pages_asked as usize > LONG_TRANSACTION_ROWS
             && Box::pin(self.client.sums_quickly()).await;
-        if is_long { Err(Refusal::Refetch("too_far_behind")) } else { Ok(page) }
+        if is_long { Err(TOO_FAR_BEHIND) } else { Ok(page) }
     }
 
     async fn advance(&mut self, mut until: Until) -> Result<Chunk, Refusal> {

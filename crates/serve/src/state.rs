@@ -88,6 +88,8 @@ pub(crate) struct State {
     work_counted: u64,
     events_delivered: u64,
     capacity: Capacity,
+    /// Whether a subscription has been outrun, and some request has been under way ever since.
+    is_outrun: bool,
     /// Whether the node as a whole was late at the last tick.
     pub is_late: bool,
     /// What the node's other workers took of its limits at the last tick.
@@ -131,6 +133,7 @@ impl State {
             work_counted: 0,
             events_delivered: 0,
             capacity: Capacity::default(),
+            is_outrun: false,
             is_late: false,
             others: Usage::default(),
         }

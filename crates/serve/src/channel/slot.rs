@@ -65,7 +65,7 @@ impl Admitted {
     ) -> Result<Self, Refusal> {
         subscription.keep_shape(shape);
         let mut feed = subscription.follow_to_send(offset);
-        Ok(Admitted { handle, first: feed.next().await?, feed, earliest: offset })
+        Ok(Admitted { handle, first: feed.first().await?, feed, earliest: offset })
     }
 
     /// For a shape that is to join, and whose first chunk passes over positions at which its rows will not be exact.

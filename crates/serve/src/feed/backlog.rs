@@ -8,8 +8,10 @@
 
 use std::time::Duration;
 
-use sv_engine::{Event, Progress, TICK, are_of_hot_rows};
-use tokio::time::Instant;
+use futures::future::BoxFuture;
+use sv_engine::{Event, Progress, are_of_hot_rows};
+use sv_model::Position;
+use tokio::time::{Instant, sleep};
 
 use super::Feed;
 use crate::heat::LATE_TICKS;
@@ -22,6 +24,7 @@ const TRYING_TIME: Duration = Duration::from_secs(5);
 const LEAST_BYTES: u64 = 256 << 10;
 /// A shape that has yet to be current is losing ground once its lag has grown by so many ticks.
 const LOST_TICKS: usize = 10;
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// A shorter part of the stream is soon dealt with.
 const FEW_EVENTS: usize = 256;
 
@@ -74,14 +77,40 @@ impl Feed {
         self.client.shared.heat.after(&self.client.front.recent, self.progress.complete())
     }
 
-    /// If it lacks versions of hot rows, how long it may stay where it is before it must ask whether it [gives up](Feed::gives_up).
-    pub(super) fn time_left(&mut self) -> Option<Duration> {
-        let (lag, _) = self.lack_of_hot_rows()?;
-        if self.patience == 0 {
-            let trying = if matches!(self.backlog, Backlog::Admitted) { lag + LOST_TICKS } else { 0 };
-            self.be_patient_for(LATE_TICKS.max(trying));
+    /// How many ticks it may fall behind hot rows, if it is so many behind when it first meets them.
+    fn patience_at(&self, lag: usize) -> usize {
+        match (self.patience, self.backlog) {
+            (0, Backlog::Admitted) => LATE_TICKS.max(lag + LOST_TICKS),
+            (0, _) => LATE_TICKS,
+            (patience, _) => patience.into(),
         }
-        Some(TICK * usize::from(self.patience).saturating_sub(lag) as u32)
+    }
+
+    /// Whether hot rows have left it so far behind that it must ask whether it [gives up](Feed::gives_up).
+    pub(super) fn is_outrun(&mut self) -> bool {
+        let Some((lag, _)) = self.lack_of_hot_rows() else { return false };
+        self.be_patient_for(self.patience_at(lag));
+        lag >= self.patience.into()
+    }
+
+    /// It is ready once that is so, if the feed stays where it is. There is none for a feed that has no cause to wait long.
+    pub(super) fn outrun(&mut self) -> Option<BoxFuture<'static, ()>> {
+        let (position, front, shared) = (self.progress.complete(), &self.client.front, &self.client.shared);
+        if shared.heat.last() == Position::default() && !self.is_behind_tail() {
+            return None;
+        }
+        let (front, shared) = (front.clone(), shared.clone());
+        let lag = self.lack_of_hot_rows().map(|it| it.0).or(front.recent.ticks_since(position));
+        let patience = self.patience_at(lag.unwrap_or_default());
+        self.be_patient_for(patience);
+        Some(Box::pin(async move {
+            loop {
+                sleep(WATCH_INTERVAL).await;
+                if shared.heat.after(&front.recent, position).is_some_and(|(lag, _)| lag >= patience) {
+                    return;
+                }
+            }
+        }))
     }
 
     fn be_patient_for(&mut self, ticks: usize) {
@@ -90,7 +119,7 @@ impl Feed {
 
     /// Whether its backlog is hopeless, and is several times its result. Any failure gives `false`.
     pub(super) async fn gives_up(&mut self) -> bool {
-        let outrun = self.time_left().filter(Duration::is_zero).and_then(|_| {
+        let outrun = self.is_outrun().then_some(()).and_then(|()| {
             let shared = &self.client.shared;
             let later = shared.tail.lock().after(&Progress::Through(shared.heat.last()));
             if let Found::Events(events, ..) = later {

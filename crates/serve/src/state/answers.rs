@@ -122,6 +122,18 @@ impl State {
         self.step(input);
     }
 
+    /// Those of hot rows whose feeds have all given up. No other feed can join them afterwards.
+    pub(super) fn abandoned_catch_ups(&mut self) -> Vec<RequestId> {
+        let abandoned = self.requests.iter_mut().filter_map(|(request, (shared, asker))| {
+            let Asker::CatchUp(replies, from, _) = asker else { return None };
+            (replies.iter().all(Reply::is_closed) && shared.heat.last() > Position::default()).then(|| {
+                from.take().into_iter().for_each(|from| _ = self.catch_ups.remove(&(shared.id, from)));
+                *request
+            })
+        });
+        abandoned.collect()
+    }
+
     /// Most subscriptions that are asked about wait only for their lane.
     fn report_position(&mut self, id: SubscriptionId, wanted: Position) {
         match self.engine.position_of(id) {
@@ -150,7 +162,7 @@ impl State {
         if let Some(from) = from.filter(|_| shared.is_open().is_ok() && !self.is_late) {
             self.tails.keep_page(shared.id, &from, &page);
         }
-        self.woken += (WRITE_COST + page.0.len()) * replies.len();
+        self.woken += (WRITE_COST + page.0.len()) * replies.iter().filter(|it| !it.is_closed()).count();
         replies.into_iter().for_each(|reply| _ = reply.send(shared.is_open().map(|()| page.clone())));
     }
 

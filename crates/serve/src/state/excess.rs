@@ -15,7 +15,13 @@ impl State {
     /// It is called at each tick. A client that starts again then finds its subscription at the head.
     pub fn give_up_outrun(&mut self) {
         let span = [self.front.recent.ticks_ago(LATE_TICKS), self.engine.mark().frontier()];
+        if self.is_outrun {
+            let abandoned = self.abandoned_catch_ups();
+            self.is_outrun = !self.requests.is_empty();
+            self.step(Input::Abandoned(abandoned));
+        }
         for (id, changes) in self.engine.outrun(span[0]) {
+            self.is_outrun = true;
             self.tails[id].heat.note(&self.front.recent, span, changes);
             self.step(Input::GiveUp(id));
         }
