@@ -52,7 +52,7 @@ pub struct Config {
     pub lease: Duration,
     /// How long the store keeps history. Arrangements in use are renewed well within it.
     pub retention: Duration,
-    /// A client that has been behind for less than this is always sent what it missed.
+    /// A client that has been behind for less than this is sent what it missed, unless its channel is losing ground to hot rows.
     pub resume_grace: Duration,
     /// So is one that missed less than this, plus several times its rows. Any other may be told to refetch.
     pub resume_bytes: usize,

@@ -355,7 +355,7 @@ pub struct LimitArguments {
     /// How long a subscription outlives its last client, unless the node is late or nearly full.
     #[arg(long, env = "SHAREDVIEW_LINGER", value_name = "TIME", default_value = "60s", value_parser = period)]
     pub linger: Duration,
-    /// A client that has been behind for less than this is always sent what it missed.
+    /// A client that has been behind for less than this is sent what it missed, unless its channel is losing ground to hot rows.
     #[arg(long, env = "SHAREDVIEW_RESUME_GRACE", value_name = "TIME", default_value = "30s", value_parser = period)]
     pub resume_grace: Duration,
     /// A client that was away for longer is told to refetch if it missed more than this plus 8 times its rows.
