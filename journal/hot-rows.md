@@ -1,0 +1,2 @@
+# A hot row's readers start again
+

@@ -1,0 +1,2 @@
+# One message on a link for each batch
+
