@@ -3,7 +3,6 @@
 pub mod body;
 pub mod browsers;
 pub mod callers;
-mod deflate;
 pub mod drain;
 pub mod gzip;
 pub mod jitter;
