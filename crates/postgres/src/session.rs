@@ -217,7 +217,7 @@ impl SessionState {
         let sign_of_work = || async {
             loop {
                 sleep(WORK_INTERVAL).await;
-                if let Ok(true) = self.call(Priority::Move, is_working, &[backend]).await {
+                if let Ok(true) = Box::pin(self.call(Priority::Move, is_working, &[backend])).await {
                     return Ok(());
                 }
             }

@@ -10,6 +10,7 @@ mod dial;
 mod paced;
 mod parameters;
 mod reader;
+mod scram;
 pub mod settings;
 mod startup;
 mod tls;
