@@ -28,6 +28,9 @@ const SWEEP_PAUSE: Duration = Duration::from_millis(10);
 const LAST_WRITES: Duration = Duration::from_secs(3);
 /// Batches are gathered for this long while nobody needs them, since each application has a fixed cost.
 const GATHERING: Duration = Duration::from_millis(8);
+/// They are gathered for longer while an application has so few transactions that a read hardly waits for it.
+const LONG_GATHERING: Duration = Duration::from_millis(48);
+const FEW_TRANSACTIONS: usize = 32;
 
 type Events = Peekable<BoxStream<'static, LogEvent>>;
 
@@ -214,6 +217,7 @@ impl Supervisor {
 }
 
 async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
+    let mut gathering = GATHERING;
     loop {
         let (epoch, mark) = (session.replica.epoch, session.replica.coverage().mark);
         let continues = match events.next().await {
@@ -224,9 +228,11 @@ async fn follow(session: &Arc<StoreSession>, mut events: Events) -> SessionEnd {
             Some(LogEvent::Start(start)) => return SessionEnd::Outdated(start, events),
             Some(LogEvent::Batch(batch)) => {
                 if Pin::new(&mut events).peek().now_or_never().is_none() && batch.to.is_whole() {
-                    session.until_awaited(GATHERING).await;
+                    session.until_awaited(gathering).await;
                 }
                 let batch = with_backlog(batch, &mut events, session.context.config.chunk_bytes);
+                gathering =
+                    if batch.transactions.len() < FEW_TRANSACTIONS { LONG_GATHERING } else { GATHERING };
                 session.work(move |replica| replica.apply(&batch)).await == Ok(true)
             }
             None => false,
