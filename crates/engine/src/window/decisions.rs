@@ -10,7 +10,7 @@ use std::task::Poll;
 use sv_model::{Order, Position, SortKey, Xid, planted};
 use sv_query::{EvalError, Filter, Keys};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, prefetch};
 use crate::bundle::{Bundle, Cut};
 use crate::evaluation::decide;
 use crate::event::{Candidate, Event, Operation};
@@ -19,6 +19,9 @@ use crate::plan::SharedPlan;
 use crate::probe::{Memo, NOT_HYDRATED, Reader};
 use crate::sorted_candidates::{Entry, SortedCandidates};
 use crate::summaries::summarised_select;
+
+/// A window with a rare filter passes over many rows, and mostly waits for memory. So it fetches this many together.
+const FETCHED_AHEAD: usize = 16;
 
 /// What one transaction did to the subscription's rows.
 pub struct Transaction {
@@ -127,6 +130,11 @@ impl Decisions {
                 return Ok(false);
             }
             budget.charge(1);
+            if self.conditions.is_some() && self.met.is_multiple_of(FETCHED_AHEAD) {
+                let ahead = || sorted.entries[place..].iter().take(FETCHED_AHEAD).map(|it| &it.candidate);
+                prefetch(ahead().map(|it| it.position));
+                prefetch(ahead().map(|it| it.after.as_ref().map(|row| row.encoded().first().copied())));
+            }
             let entry @ Entry { key, candidate, .. } = &sorted.entries[place];
             let is_storm = candidate.position > self.after
                 && self.storm_rows.is_some_and(|rows| sorted.has_run(place, rows, watched.end));
