@@ -213,6 +213,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [What one narrowed query costs](resting-lenses.md): a lens rests with its scope, is planned once, and lingers for its client.
 - [What a delivery costs its worker](cost-of-a-delivery.md): windows step in place with a margin of keys, and a channel sleeps through changes that it does not want. Three tenths went, and the aim is missed.
 - [Tests that changed with the new path](tests-changed-with-the-new-path.md): what each no longer shows, by a reader who changed none.
+- [Absences](absences.md): a lingering lens goes on for its client, so a resume costs about what it did in the release, and what else a small process spends.
 - [Related rows as a lens](related-lenses.md): a lens watches the groups that it has read, for rows and permissions alike.
 - [Filters by a related row](related-filters.md): a client's subquery is the named shape's own filter, with the client's conditions tested last.
 - [Opening a query](opening-a-query.md): one frame halves the cost, and first syncs share their encoded rows by content.

@@ -128,6 +128,9 @@ pub trait Watch: Send + Sync {
     /// Whether that may concern this group, since the lens last had all the changes.
     fn may_have_changed(&self, group: &Group) -> bool;
 
+    /// The lens has taken the changes up to a position.
+    fn pass(&mut self, after: Position);
+
     /// Watches these groups, whose changes the lens has taken up to a position. The log may be further already.
     fn set(&mut self, groups: &mut dyn Iterator<Item = Group>, after: Position);
 

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 pub(crate) use self::scope_reader::ScopeReader;
 use crate::front::Front;
 use crate::ledger::{Subject, charged};
-use crate::narrowed::{Left, Narrowed, Stop};
+use crate::narrowed::{Narrowed, Stop};
 use crate::refusal::Refusal;
 use crate::requests::{Answer, PageWanted, Reply, Request, SyncPage};
 use crate::shared::{Shared, Weights};
@@ -126,10 +126,16 @@ impl Client {
 
     /// Whether there may be better access paths than the subscription's.
     pub fn is_outdated(&self) -> bool {
-        let catalog = &self.front.registry.read().catalog;
-        let is_outdated =
-            |it: &Arc<Narrowed>| it.chosen_at.load(Relaxed) < it.lens.plan().revised_at(catalog).0;
-        self.shared.is_outdated(catalog) || self.narrowed.as_ref().is_some_and(is_outdated)
+        let registry = self.front.registry.read();
+        let (catalog, since) = (&registry.catalog, registry.catalog_since.0);
+        let Some(narrowed) = &self.narrowed else { return self.shared.is_outdated(catalog) };
+        if narrowed.paths_checked.load(Relaxed) == since {
+            return false;
+        }
+        let is_outdated = self.shared.is_outdated(catalog)
+            || narrowed.chosen_at.load(Relaxed) < narrowed.lens.plan().revised_at(catalog).0;
+        narrowed.paths_checked.store(if is_outdated { u64::MAX } else { since }, Relaxed);
+        is_outdated
     }
 
     /// Waits until the engine can be asked about a position.
@@ -169,8 +175,8 @@ impl Client {
         let (reader, mut memory) =
             (ScopeReader::new(self, narrowed, Priority::FirstSync), self.memory(false));
         let Opened { rows, more } = narrowed.lens.open(&reader, (at, after), &mut memory).await?;
-        *narrowed.left.lock() = (self.plan().window.is_some() || narrowed.lens.has_relations())
-            .then(|| Box::new(Left { quiet: at..=at, memory }));
+        let remembers = self.plan().window.is_some() || narrowed.lens.has_relations();
+        narrowed.left.after_first_sync(at, remembers.then_some(memory));
         Ok(SyncPage { at, rows, more })
     }
 

@@ -20,6 +20,7 @@ use self::backlog::Backlog;
 use crate::client::Client;
 use crate::lane::Lane;
 use crate::listeners::Wakeup;
+use crate::narrowed::Missed;
 use crate::refusal::Refusal;
 use crate::requests::{Answer, CaughtUp, Request};
 use crate::shared::Listener;
@@ -54,6 +55,8 @@ pub struct Feed {
     catching_up: Option<Answer<CaughtUp>>,
     /// What its lens remembers at `progress`. It is set exactly if the query is [narrowed](crate::narrowed).
     memory: Option<Memory>,
+    /// What its lens has worked out while its client was away. Its first chunk begins with that.
+    missed: Option<Box<Missed>>,
     /// It has had no event after this position.
     quiet_since: Position,
     backlog: Backlog,
@@ -110,15 +113,18 @@ impl Feed {
             patience: 0,
             catching_up,
             memory,
+            missed: None,
         }
     }
 
     /// See `Subscription::follow_to_send`.
     pub(crate) fn only_to_send(mut self) -> Feed {
         if let Some(narrowed) = &self.client.narrowed {
-            let left = narrowed.left.lock().take_if(|it| it.quiet.contains(&self.quiet_since));
-            left.iter().for_each(|left| self.progress = Progress::Through(*left.quiet.end()));
-            self.memory = Some(left.map_or_else(|| self.client.memory(false), |it| it.memory));
+            let mut missed = narrowed.left.claim(self.quiet_since);
+            let quiet = missed.take_if(|it| it.events.is_empty());
+            quiet.iter().for_each(|it| self.progress = Progress::Through(it.through));
+            self.memory = Some(quiet.map_or_else(|| self.client.memory(false), |it| it.memory));
+            self.missed = missed.map(Box::new);
         }
         self
     }
@@ -214,14 +220,14 @@ impl Feed {
     pub fn fork(&self) -> Feed {
         let (client, progress) = (self.client.clone(), self.progress.clone());
         let memory = self.memory.as_ref().map(Memory::blank);
-        Feed { client, progress, catching_up: None, drained_at: None, memory, ..*self }
+        Feed { client, progress, catching_up: None, drained_at: None, memory, missed: None, ..*self }
     }
 
     /// Goes on after a position, through which its client has been sent every event by way of a [fork](Feed::fork).
     pub fn skip_to(&mut self, position: Position) {
         self.progress = self.progress.clone().max(Progress::Through(position));
         self.quiet_since = self.progress.begun();
-        self.memory = self.memory.as_ref().map(Memory::blank);
+        (self.memory, self.missed) = (self.memory.as_ref().map(Memory::blank), None);
     }
 
     /// Two feeds that exist at once have the same number if they read the same tail.
@@ -276,6 +282,8 @@ impl Feed {
     /// Goes as far as live delivery has come, without waiting. Returns any events and whether they are the newest, or
     /// `None` if the feed must catch up first.
     pub(crate) fn take_live(&mut self) -> Option<(Arc<[Event]>, bool)> {
+        // That would repeat these events, if it were still waiting for a first chunk.
+        self.missed = None;
         let shared = &self.client.shared;
         // The lane is read first, since it passes no event until that is in the tail.
         let idle = self.drained_at.as_ref().map(|(changes, lane)| (lane.frontier(), *changes));
@@ -360,7 +368,14 @@ impl Feed {
         if is_long { Err(TOO_FAR_BEHIND) } else { Ok(page) }
     }
 
-    async fn advance(&mut self, mut until: Until) -> Result<Chunk, Refusal> {
+    async fn advance(&mut self, until: Until) -> Result<Chunk, Refusal> {
+        match self.missed.take() {
+            Some(missed) => Box::pin(self.begin_with(*missed)).await,
+            None => self.go_on(until).await,
+        }
+    }
+
+    async fn go_on(&mut self, mut until: Until) -> Result<Chunk, Refusal> {
         loop {
             let step = self.find(until).await;
             let Some(narrowed) = self.client.narrowed.clone() else { return Ok(self.pass(step?)) };

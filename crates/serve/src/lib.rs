@@ -17,6 +17,7 @@
 //! from there on any node. `admission` judges the handle that it brings, and `hearing` decides whether it would be
 //! better off on another node. A [`Channel`] merges the feeds of one client's shapes.
 
+mod absences;
 mod admission;
 mod arrivals;
 mod asked;

@@ -158,6 +158,7 @@ impl Serve {
             scope_name,
             chosen_at: revised_at.0.into(),
             weights: Default::default(),
+            paths_checked: u64::MAX.into(),
             left: Default::default(),
             own: Default::default(),
         };

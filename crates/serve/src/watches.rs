@@ -145,13 +145,17 @@ impl sv_lens::Watch for Watch {
         self.alarm.groups.load(SeqCst) & bit(hash(group)) != 0
     }
 
+    fn pass(&mut self, after: Position) {
+        let _no_alarm_meanwhile = self.all.0.lock();
+        if self.changed_through() <= after {
+            self.alarm.groups.store(0, SeqCst);
+        }
+    }
+
     fn set(&mut self, groups: &mut dyn Iterator<Item = Group>, after: Position) {
         let mut hashes = Vec::from_iter(groups.map(|group| hash(&group)));
         hashes.sort_unstable();
         let all = &mut *self.all.0.lock();
-        if self.changed_through() <= after {
-            self.alarm.groups.store(0, SeqCst);
-        }
         for lost in self.hashes.iter().filter(|it| hashes.binary_search(it).is_err()) {
             all.entries.remove(&(*lost, self.number));
         }

@@ -307,6 +307,10 @@ impl Shapes {
         let subscription = &reader.subscription;
         let up_to_date = is_first && reader.after.is_none() && next.is_none();
         let offset = offset_of(next);
+        if up_to_date {
+            // Its client's next request, or its channel, then goes on from the window that has just been read.
+            self.serve.park(&mut subscription.follow_to_send(at));
+        }
         let reached = if up_to_date { Some((at, subscription.witness(at).await?)) } else { None };
         let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
         let body = reader.send(rows, skip, framer, move |mut framer| {

@@ -20,6 +20,8 @@ pub(super) struct Held {
     asked: Vec<(u8, Group)>,
     /// How many of those there were when last they were all needed.
     needed: usize,
+    /// Whether [`Held::groups`] may give others than when this was last taken.
+    has_changed: bool,
 }
 
 struct Parents {
@@ -66,6 +68,10 @@ impl Held {
         own.chain(self.asked.iter().map(|(_, group)| group.clone()))
     }
 
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
     /// Takes one transaction's changes to a relation's parents.
     pub fn count<'r>(
         &mut self,
@@ -90,6 +96,7 @@ impl Held {
             }
         }
         if !(new.is_empty() && turnover.left.is_empty()) {
+            self.has_changed = true;
             self.keys.retain(|it| it.count > 0);
             self.keys.reserve_exact(new.len());
             self.keys.append(&mut new);
@@ -138,6 +145,10 @@ impl Held {
     /// need, the others are forgotten.
     pub fn ask(&mut self, relation: u8, read: Vec<Group>, is_all: bool) -> Result<Vec<Group>, GivesUp> {
         let new = Vec::from_iter(read.iter().filter(|group| !self.has_asked(relation, group)).cloned());
+        if new.is_empty() && !is_all {
+            return Ok(new);
+        }
+        self.has_changed = true;
         self.asked.retain(|(own, group)| !is_all || *own != relation || read.binary_search(group).is_ok());
         self.asked.extend(new.iter().map(|group| (relation, group.clone())));
         self.asked.sort();

@@ -75,8 +75,10 @@ impl Lens {
     ) -> Result<(Vec<Event>, Position), S::Error> {
         let mut related = memory.related.take().expect("it has been recalled");
         let (mut written, mut events, mut bytes) = (Written::new(through), Vec::new(), 0);
-        let changed = related.held.groups(&self.plan).filter(|group| related.watch.may_have_changed(group));
-        written.read(source, changed.collect(), after).await?;
+        if related.watch.changed_through() > after {
+            let changed = related.held.groups(&self.plan).filter(|it| related.watch.may_have_changed(it));
+            written.read(source, changed.collect(), after).await?;
+        }
         while let Some(Transaction { position, xid, changes }) = written.next(own.first()) {
             let count = own.partition_point(|event| event.candidate.position == position);
             let own = own.split_off(..count).expect("there are so many");
@@ -167,7 +169,10 @@ impl Lens {
 
     /// Has it told of the changes after a position to the groups that it now depends on.
     fn watching(&self, mut related: Box<Related>, after: Position) -> Result<Box<Related>, GivesUp> {
-        related.watch.set(&mut related.held.groups(&self.plan), after);
+        related.watch.pass(after);
+        if related.held.take_change() {
+            related.watch.set(&mut related.held.groups(&self.plan), after);
+        }
         let bytes = size_of::<Related>() + related.held.shrink() + related.watch.bytes();
         related.charge.resize(bytes).map_err(|_| GivesUp::TooManyRows)?;
         Ok(related)

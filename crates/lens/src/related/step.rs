@@ -77,8 +77,8 @@ impl<'a, S: Source> Stage<'a, S> {
         wants_rows: bool,
     ) -> Result<Vec<Rows>, S::Error> {
         let (relations, mut all) = (&self.lens.plan.relations, Vec::<Rows>::new());
+        self.source.fuel().spend(relations.len() * (8 + 2 * own.len() + changes.map_or(0, <[_]>::len))).await;
         for (index, relation) in (0..).zip(relations) {
-            self.source.fuel().spend(8 + 2 * own.len() + changes.map_or(0, <[_]>::len)).await;
             let turnover = match relation.link.parent.checked_sub(1) {
                 None => self.held.count((index, relation), own.iter().copied())?,
                 Some(parent) => {

@@ -1,5 +1,6 @@
 //! A lens's way to its scope's views and to the store.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -87,7 +88,7 @@ impl<'a> ScopeReader<'a> {
             self.client.is_open()?;
             let read =
                 async { Ok(self.narrowed.host.node.gateway.read_for_client(read, &self.fuel, shared).await) };
-            match front.hearing.unless_let_go(read).await? {
+            match front.hearing.unless_let_go(pin!(read)).await? {
                 Ok(page) => {
                     shared.inspect(|it| _ = it.source_bytes.fetch_add(page.filled_bytes, Relaxed));
                     return Ok(page);
@@ -129,7 +130,14 @@ impl Source for ScopeReader<'_> {
 
     async fn groups(&self, at: Position, most: usize) -> Result<Option<Vec<Group>>, Stop> {
         let most = most.min(self.most_groups());
-        let groups = self.ask(at, move |engine, scope| engine.groups_at(scope, at, most)).await?;
+        let (listings, shared) = (&self.narrowed.host.listings, &self.client.shared);
+        let list = |engine: &Engine, scope| match listings.find(shared, (at, most)) {
+            Some(known) => Ok(known),
+            None => {
+                engine.groups_at(scope, at, most).inspect(|it| listings.keep(shared, (at, most), it.clone()))
+            }
+        };
+        let groups = self.ask(at, list).await?;
         self.fuel.spend(8 * groups.as_ref().map_or(0, Vec::len)).await;
         Ok(groups)
     }

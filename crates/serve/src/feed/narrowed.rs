@@ -6,14 +6,15 @@ use std::hint::black_box;
 use std::sync::Arc;
 
 use sv_engine::{Event, Progress};
-use sv_lens::Guard;
+use sv_lens::{Guard, Memory};
 use sv_model::{Group, Key, Position, Priority, planted};
 
-use super::{Feed, Step};
+use super::{Feed, Step, Until};
 use crate::client::ScopeReader;
 use crate::ledger::{self, Subject};
-use crate::narrowed::{Left, Narrowed, Parked, Stop};
+use crate::narrowed::{Missed, Narrowed, Parked, Stop};
 use crate::refusal::Refusal;
+use crate::tail::{Chunk, Found};
 
 /// The most that a lens does in one call that cannot pause, in the engine's units.
 const WORK_AT_ONCE: usize = 1024;
@@ -125,17 +126,47 @@ impl Feed {
         if let (Some(narrowed), Some(memory)) = (&self.client.narrowed, &mut self.memory) {
             let quiet_since =
                 if planted!("parked-lens-skips-events") { Position(0) } else { self.quiet_since };
-            let left = Left { quiet: quiet_since..=self.progress.complete(), memory: memory.take() };
-            *narrowed.left.lock() = Some(Box::new(left));
-            parked.keep(narrowed.clone(), self.client.shared.clone());
+            let query = (narrowed.clone(), self.client.shared.clone());
+            parked.keep(query, [quiet_since, self.progress.complete()], memory.take(), self.is_current);
         }
+    }
+
+    /// Takes the lens of [an absent client](crate::absences) through what its scope's tail has. It is `None` if that takes the
+    /// store's history, a large move or a subscription of its own, which are too dear for a client who may not come back.
+    pub(crate) async fn through_tail(mut self, memory: Memory) -> Option<Missed> {
+        let (narrowed, found) =
+            (self.client.narrowed.clone()?, self.to_frontier(&self.client.shared.tail.lock()));
+        let Found::Events(events, reached, is_newest) = found else { return None };
+        let (step, is_open) =
+            (Step { events, reached, is_newest }, |it: &Feed| narrowed.is_open(&it.client.shared).ok());
+        is_open(&self).filter(|()| !step.events.iter().any(Event::is_gap))?;
+        self.memory = Some(memory);
+        let Step { events, reached, .. } = match step.events.is_empty() && self.due().is_none() {
+            true => step,
+            false => Box::pin(self.pass_through_lens(&narrowed, step)).await.ok()?,
+        };
+        is_open(&self)?;
+        Some(Missed { events, through: reached.complete(), memory: self.memory? })
+    }
+
+    /// A chunk with what was worked out while its client was away, and with whatever follows that at once. If the caller gives up
+    /// waiting, the feed is where it was, and works it all out again.
+    pub(super) async fn begin_with(&mut self, missed: Missed) -> Result<Chunk, Refusal> {
+        let Missed { events, through, memory } = missed;
+        let mut ahead = Feed { progress: Progress::Through(through), memory: Some(memory), ..self.fork() };
+        ahead.note_events(&events);
+        let later = ahead.go_on(Until::Nothing).await?;
+        ahead.is_current &= ahead.progress.complete() >= ahead.head;
+        *self = ahead;
+        let events = if later.events.is_empty() { events } else { [events, later.events].concat().into() };
+        Ok(Chunk { events, through: later.through, current: self.is_current })
     }
 
     /// The feed of its whole scope, at the same place.
     pub(crate) fn of_scope(&self) -> Feed {
         let (client, progress, drained_at) =
             (self.client.scope(), self.progress.clone(), self.drained_at.clone());
-        Feed { client, progress, drained_at, catching_up: None, memory: None, ..*self }
+        Feed { client, progress, drained_at, catching_up: None, memory: None, missed: None, ..*self }
     }
 
     /// Has a channel [sleep](crate::listeners) with this scope, unless the tail has changed since it was read.

@@ -6,24 +6,26 @@
 
 mod audiences;
 mod home;
+mod left;
+mod listings;
 mod parked;
 mod tallies;
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use parking_lot::Mutex;
 use sv_engine::{Ending, Identity, identity};
-use sv_lens::{GivesUp, Lens, Memory};
+use sv_lens::{GivesUp, Lens};
 use sv_limits::Charge;
 use sv_model::{Group, Key, Position, Row, SourceHistory};
 use sv_query::Digest;
 
 pub(crate) use self::audiences::Audiences;
 pub(crate) use self::home::home_of;
-pub(crate) use self::parked::Parked;
+pub(crate) use self::left::{Left, Missed};
+pub(crate) use self::listings::Listings;
+pub(crate) use self::parked::{Lingering, Parked};
 pub(crate) use self::tallies::Tallies;
 use crate::forms::Form;
 use crate::kept_shape::KeptShape;
@@ -39,6 +41,7 @@ pub(crate) struct Host {
     pub planner: Planner,
     pub audiences: Audiences,
     pub tallies: Tallies,
+    pub listings: Listings,
 }
 
 pub(crate) struct Narrowed {
@@ -53,19 +56,13 @@ pub(crate) struct Narrowed {
     pub paths: u64,
     pub chosen_at: AtomicU64,
     pub weights: Weights,
-    pub left: Mutex<Option<Box<Left>>>,
+    /// Where the catalog began under which it was last found to have the best access paths.
+    pub paths_checked: AtomicU64,
+    pub left: Left,
     /// Its own subscription, once the lens has given up.
     pub own: OnceLock<Arc<Shared>>,
     pub _seat: Option<Arc<()>>,
     pub _charge: Charge,
-}
-
-/// What a first sync or a feed has left for the next feed.
-pub(crate) struct Left {
-    /// The query has no event after the first of these positions, up to the last.
-    pub quiet: RangeInclusive<Position>,
-    /// It is that of the last.
-    pub memory: Memory,
 }
 
 /// Why a lens has no answer.

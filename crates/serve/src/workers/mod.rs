@@ -8,6 +8,7 @@ mod placement;
 mod rounds;
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -26,13 +27,13 @@ pub(crate) use self::placement::Seat;
 use self::placement::{Load, Placement};
 use crate::common::Common;
 use crate::config::Config;
-use crate::driver;
 use crate::front::Front;
-use crate::narrowed::{Audiences, Host, Parked, Tallies};
+use crate::narrowed::{Audiences, Host, Listings, Parked, Tallies};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::shared_log::{Heard, SharedLog};
 use crate::source_snapshots::SourceSnapshots;
+use crate::{absences, driver};
 
 /// A worker's share of busy time is an average over about this many ticks.
 const TICKS_AVERAGED: f64 = 10.0;
@@ -145,10 +146,17 @@ impl Workers {
         tasks.spawn_on(node.front.clone().keep_hearing(), &runtime);
         tasks.spawn_on(snapshots.clone().run(node.front.clone()), &runtime);
         let parked = Arc::<Parked>::default();
-        tasks.spawn_on(parked.clone().sweep(node.config.linger), &runtime);
+        tasks.spawn_on(parked.clone().sweep(node.config.linger, node.config.account.clone()), &runtime);
+        tasks.spawn_on(absences::follow(node.front.clone(), parked.clone()), &runtime);
         let (number, planner) = (node.number, Planner::new(node.clone()));
         let tallies = Tallies::new(&node.config.account, &node.config.tuning);
-        let host = Arc::new(Host { node, planner, audiences: Audiences::default(), tallies });
+        let host = Arc::new(Host {
+            node,
+            planner,
+            audiences: Audiences::default(),
+            tallies,
+            listings: Listings::default(),
+        });
         let worker = Worker { host, snapshots, parked, runtime, _tasks: tasks, thread };
         self.all[number].get_or_init(|| Arc::new(worker));
     }
@@ -177,6 +185,8 @@ impl Workers {
                 };
                 placement.measure(node.number, load);
             }
+            let is_busy = busy.iter().map(|[_, running]| running.average).sum::<f64>() > absences::MOST_LOAD;
+            this.iter().for_each(|worker| worker.parked.is_node_busy.store(is_busy, Relaxed));
             placement.pass(elapsed);
             if swept.elapsed() >= this.common.config.linger + SWEEP {
                 placement.sweep();

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::predicate::{COLUMNS, DOMAIN, Predicate, TABLES, Window};
 use crate::relations;
-use crate::stories::put;
+use crate::stories::{pass_time, put};
 use crate::world::{Values, World, shape, values};
 
 const ISSUES: u32 = 0;
@@ -116,6 +116,72 @@ async fn hidden_comments_neither_make_a_lens_give_up_nor_count_against_its_user(
     assert_eq!(serve.status().subscriptions, 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_list_that_has_just_been_left_is_resumed_without_working_out_what_was_missed() {
+    let (world, _) = tracker().await;
+    let serve = world.serve(Config { cached_row_bytes: 0, ..Config::default() }).await;
+    let newest = || list(&serve, " ORDER BY id DESC LIMIT 1");
+    let (feeds, left_at) =
+        ([live(&newest().await).await, live(&newest().await).await], world.0.lock().database.position);
+    for mut feed in feeds {
+        feed.now().await.unwrap();
+        serve.park(&mut feed);
+    }
+    world.commit([put(ISSUES, 0, 1, 50)]);
+    pass_time(&world, 1).await;
+    world.commit([(COMMENTS, 14, None)]);
+    pass_time(&world, 1).await;
+    let (gone, come) = (Operation::Delete, Operation::Insert);
+    let missed = [(gone, 0, 0), (come, 0, 2), (gone, 1, 4), (come, 1, 14), (come, 1, 13), (gone, 1, 14)];
+    let (mut reads, end) = (Vec::new(), world.0.lock().database.position);
+    for (position, expected) in [(left_at, &missed[..]), (left_at, &missed), (end, &[])] {
+        world.0.lock().reads = 0;
+        assert_eq!(next(&mut newest().await.follow_to_send(position)).await, expected);
+        reads.push(world.0.lock().reads);
+    }
+    // The second finds out again which groups it must watch, as does a third who has missed nothing and left nothing. It then
+    // asks whether those have changed since the last of its events.
+    assert_eq!(reads, [0, reads[2] + 1, reads[2]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_whose_client_stays_away_is_soon_followed_no_further_and_can_still_be_resumed() {
+    let (world, _) = tracker().await;
+    let serve = world.serve(Config { cached_row_bytes: 0, ..Config::default() }).await;
+    let mut feed = live(&list(&serve, "").await).await;
+    let left_at = feed.live_position().unwrap();
+    serve.park(&mut feed);
+    drop(feed);
+    world.commit([put(COMMENTS, 2000, 1, 1)]);
+    pass_time(&world, 21).await;
+    world.0.lock().reads = 0;
+    world.commit([put(COMMENTS, 2001, 1, 1)]);
+    pass_time(&world, 1).await;
+    assert_eq!(world.0.lock().reads, 0);
+    let missed = next(&mut list(&serve, "").await.follow_to_send(left_at)).await;
+    assert_eq!(missed, [(Operation::Insert, 1, 2000), (Operation::Insert, 1, 2001)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_has_only_been_synced_lingers_with_its_window_and_is_not_followed() {
+    let (world, _) = tracker().await;
+    let serve = world.serve(Config { cached_row_bytes: 0, ..Config::default() }).await;
+    let sync = async || {
+        let subscription = list(&serve, "").await;
+        let at = subscription.first_sync(LATEST, None).await.unwrap().at;
+        serve.park(&mut subscription.follow_to_send(at));
+        world.0.lock().reads = 0;
+        at
+    };
+    let at = sync().await;
+    assert_eq!(next(&mut list(&serve, "").await.follow_to_send(at)).await, []);
+    assert_eq!(world.0.lock().reads, 0);
+    sync().await;
+    world.commit([put(COMMENTS, 2000, 1, 1)]);
+    pass_time(&world, 1).await;
+    assert_eq!(world.0.lock().reads, 0);
+}
+
 fn sent(plan: &Plan, relation: usize, row: &Row) -> Values {
     values(&row.keep(&plan.of_relation(relation).columns))
 }
@@ -131,9 +197,10 @@ async fn pages(subscription: &Subscription, at: Position, own: usize) -> Vec<(Ve
     }
 }
 
-/// All that a client is sent in a span. It often gives up waiting, and sometimes resumes.
+/// All that a client is sent in a span. It often gives up waiting, and sometimes resumes. With a node and its query, it also
+/// leaves that node for a while.
 async fn stream(
-    subscription: Subscription,
+    (subscription, leaves): (Subscription, Option<(Serve, Shape)>),
     (mut position, end): (Position, Position),
     mut rng: StdRng,
 ) -> Vec<(Position, u16, Operation, Option<Values>, Values)> {
@@ -161,7 +228,13 @@ async fn stream(
             )));
         }
         position = chunk.through.unwrap_or(position);
-        if chunk.through.is_some() && rng.random_ratio(1, 12) {
+        if let Some((serve, query)) =
+            leaves.as_ref().filter(|_| chunk.through.is_some() && rng.random_ratio(1, 3))
+        {
+            serve.park(&mut feed);
+            sleep(Duration::from_millis(rng.random_range(0..900))).await;
+            feed = serve.subscribe(query).await.unwrap().follow_to_send(position);
+        } else if chunk.through.is_some() && rng.random_ratio(1, 12) {
             sleep(Duration::from_millis(1 << rng.random_range(0..9))).await;
             feed = subscription.follow_to_send(position);
         }
@@ -185,7 +258,7 @@ fn random_query(rng: &mut StdRng) -> Shape {
 }
 
 /// Returns how many of its queries were derived to the end.
-async fn compare(seed: u64) -> usize {
+async fn compare(seed: u64, has_absences: bool) -> usize {
     let mut rng = StdRng::seed_from_u64(seed);
     let (world, rows) =
         (World::new(&TABLES.map(|name| (name, &COLUMNS[..]))), *[6, 12, 40, 200].choose(&mut rng).unwrap());
@@ -201,18 +274,25 @@ async fn compare(seed: u64) -> usize {
     let engine = world.serve(Config { derives_narrowed_queries: false, ..config.clone() }).await;
     let (lenses, mut pairs) = (world.serve(config).await, Vec::new());
     for query in Vec::from_iter((0..6).map(|_| random_query(&mut rng))) {
-        pairs.push([engine.subscribe(&query).await.unwrap(), lenses.subscribe(&query).await.unwrap()]);
+        pairs.push((
+            [engine.subscribe(&query).await.unwrap(), lenses.subscribe(&query).await.unwrap()],
+            query,
+        ));
     }
     let (start, mut streams) = (world.commit([]), Vec::new());
     let span = (start, Position(start.0 + 60));
-    for [own, derived] in &pairs {
+    for ([own, derived], query) in &pairs {
         assert_eq!(own.identity(), derived.identity());
         for skipped in [rng.random_range(1..70), 0] {
             assert_eq!(pages(own, start, skipped).await, pages(derived, start, skipped).await, "seed {seed}");
         }
-        streams.push(
-            [own, derived].map(|it| tokio::spawn(stream(it.clone(), span, StdRng::from_rng(&mut rng)))),
-        );
+        let leaving = (derived.clone(), Some((lenses.clone(), query.clone())));
+        let others =
+            if has_absences { vec![leaving; 1 + seed as usize % 3] } else { vec![(derived.clone(), None)] };
+        let clients = [(own.clone(), None)].into_iter().chain(others);
+        streams.push(Vec::from_iter(
+            clients.map(|it| tokio::spawn(stream(it, span, StdRng::from_rng(&mut rng)))),
+        ));
     }
     while !streams.iter().flatten().all(|it| it.is_finished()) {
         let count = if world.0.lock().database.position < span.1 {
@@ -221,21 +301,32 @@ async fn compare(seed: u64) -> usize {
             0
         };
         world.commit_in_parts(Vec::from_iter((0..count).map(|_| write(&mut rng))), rng.random_range(1..20));
-        sleep(Duration::from_millis(rng.random_range(0..4u64).pow(3))).await;
+        sleep(Duration::from_millis(rng.random_range(0..4u64).pow(if has_absences { 5 } else { 3 }))).await;
     }
-    for [own, derived] in streams {
-        assert_eq!(own.await.unwrap(), derived.await.unwrap(), "seed {seed}");
+    for clients in streams {
+        let all = futures::future::try_join_all(clients).await.unwrap();
+        all[1..].iter().for_each(|derived| assert_eq!(all[0], *derived, "seed {seed}"));
     }
     // Each query that has given up has a subscription, besides at most one scope.
     (2 * pairs.len()).saturating_sub(lenses.status().subscriptions).min(pairs.len())
 }
 
 /// `BUG=name` switches a planted bug on, and `SEEDS` says how many seeds are tried.
-#[test]
-fn a_lens_gives_the_pages_and_the_events_that_the_engine_does() {
+fn compare_all(has_absences: bool) {
     sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
     let seeds = std::env::var("SEEDS").map_or(60, |count| count.parse().unwrap());
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build();
-    let derived: usize = (0..seeds).map(|seed| runtime().unwrap().block_on(compare(seed))).sum();
+    let derived: usize =
+        (0..seeds).map(|seed| runtime().unwrap().block_on(compare(seed, has_absences))).sum();
     assert!(derived > 3 * seeds as usize, "only {derived} were derived");
+}
+
+#[test]
+fn a_lens_gives_the_pages_and_the_events_that_the_engine_does() {
+    compare_all(false);
+}
+
+#[test]
+fn so_does_a_lens_whose_clients_leave_and_come_back() {
+    compare_all(true);
 }
