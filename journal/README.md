@@ -59,6 +59,8 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Directories, cached rows and filters](store-directories-and-filters.md): the store went from 1.74 to 1.24 cores, and compaction was not its largest cost.
 - [Small groups in memory](store-rows-in-memory.md): writes to the tree are rationed, so compaction costs almost nothing, and a crash costs fills.
 - [Clustered history](clustered-history.md): a resident group's changes are written a second time, together, so a resume decodes only its own.
+- [Late readers](late-readers.md): a group's first key is kept for each recent position, so a large team's window costs 16 ms two minutes late, and not 2.8 s.
+- [Stores under overload](stores-under-overload.md): a short outage copies no shard, reads share the cores by priority, and abandoned ones are withdrawn.
 - [Held rows](store-held-rows.md): they are written blindly, and a read rolls them back through the history.
 
 ## Serving
@@ -66,6 +68,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [A new path from a view to a socket](new-path.md): scopes, lenses, the row cache and the link, and the interfaces that lost.
 - [The row cache](row-cache.md): one copy of the rows for all threads, exact at any recent position. [Its second reading](row-cache-review.md) found no wrong answer, and why first syncs had become slow.
 - [Why reads miss the row cache](misses.md): related rows double the reads of the source, and ordered reads reach only a slow store. A fix for those lost.
+- [Fewer reads of the store](fewer-reads-of-the-store.md): workers share a move's read, and quiet groups' changes are not asked for.
 - [A plan for each text](templates.md): planning records what it does with the values, and what admitting a query still costs.
 - [The cost of an opening](cost-of-an-opening.md): a shape as a shared text and its values, what waiting for the source costs, and why the goals were missed.
 - [The layers of `http`](http-layers.md): two protocols on one gate and one admission, with no circles.
