@@ -49,6 +49,8 @@ const OVERDUE: Duration = Duration::from_secs(1);
 /// What a client is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Need {
+    /// Its node has been lost, and it still shows rows that its user may no longer see.
+    Revocation,
     /// Its node has been lost, and it lacks a change.
     Takeover,
     /// It has connected, with queries that it had before.
@@ -67,7 +69,7 @@ impl Need {
     /// While several needs have work, each gets time in inverse proportion to this.
     fn stride(self) -> u64 {
         match self {
-            Need::Takeover | Need::Resume => 1,
+            Need::Revocation | Need::Takeover | Need::Resume => 1,
             Need::Opening | Need::Relief => 3,
             Need::Nothing | Need::Balance => 16,
         }
@@ -76,7 +78,7 @@ impl Need {
     /// How many places each query takes. A new one also holds memory for its page.
     fn places(self) -> usize {
         match self {
-            Need::Takeover | Need::Resume | Need::Relief => 1,
+            Need::Revocation | Need::Takeover | Need::Resume | Need::Relief => 1,
             Need::Opening => 8,
             Need::Nothing | Need::Balance => 4,
         }

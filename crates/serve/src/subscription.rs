@@ -242,6 +242,21 @@ impl Subscription {
         }
     }
 
+    /// Returns once a client at the position is known to have rows that a move may have taken from it.
+    pub async fn revocation_after(&self, mut position: Position) {
+        loop {
+            let changed = self.0.shared.changed.notified();
+            {
+                let tail = self.0.shared.tail.lock();
+                if tail.has_revocation_after(position) {
+                    return;
+                }
+                position = position.max(tail.position().unwrap_or_default());
+            }
+            changed.await;
+        }
+    }
+
     /// Makes a feed of the same shape go on from this subscription, if its tail has all that the feed lacks. The feed
     /// must also be where admission would let it move.
     pub(crate) fn take_over(&self, feed: &mut Feed) -> bool {

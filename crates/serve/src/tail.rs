@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use sv_engine::{Event, Progress};
+use sv_engine::{Event, Operation, Progress};
 use sv_model::Position;
 
 use crate::lane::Lane;
@@ -117,6 +117,15 @@ impl Tail {
         let newest = self.deliveries.back().and_then(|(_, events)| events.last());
         self.reaches_back_to(&Progress::Through(position))
             && newest.is_none_or(|event| event.candidate.position <= position)
+    }
+
+    /// Whether a row may have left the result after the position, without having been written.
+    pub fn has_revocation_after(&self, position: Position) -> bool {
+        let events =
+            self.deliveries.range(self.first_after(position)..).flat_map(|(_, events)| events.iter());
+        events.filter(|it| it.candidate.position > position).any(|it| {
+            it.is_gap() || it.operation == Operation::Delete && it.candidate.before == it.candidate.after
+        })
     }
 
     /// The index of the first delivery that goes beyond the position.

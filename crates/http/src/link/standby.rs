@@ -105,7 +105,23 @@ impl Standby {
             () = self.pass(stuck_at) => {}
             ticket = serve.arrivals().enter(idle, queries) => return ticket,
         }
-        serve.arrivals().enter(urgent, queries).await
+        tokio::select! {
+            biased;
+            () = self.revocation(stuck_at.filter(|it| cause == Cause::Loss && it.0 > 0)) => {}
+            ticket = serve.arrivals().enter(urgent, queries) => return ticket,
+        }
+        serve.arrivals().enter(Need::Revocation, queries).await
+    }
+
+    /// Returns once a client that is stuck at the position may have lost access to rows that it shows. Such clients are few, and
+    /// have a queue of their own.
+    async fn revocation(&self, stuck_at: Option<Position>) {
+        let live = self.shapes.iter().filter_map(|it| it.subscription.as_ref().zip(stuck_at));
+        let revocations = live.map(|(subscription, position)| subscription.revocation_after(position));
+        match Vec::from_iter(revocations.map(Box::pin)) {
+            all if all.is_empty() => pending().await,
+            all => drop(select_all(all).await),
+        }
     }
 
     /// Returns once a client that is stuck at the position may lack a change. That decides only how soon it is served.

@@ -113,6 +113,28 @@ async fn a_lost_nodes_channels_are_taken_over_first_if_they_lack_a_change_or_ask
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_nodes_channels_that_have_lost_access_pass_those_that_lack_other_changes() {
+    let rig = Rig::with(true, || Config { arriving_queries: 96, ..Config::default() }).await;
+    let screens = screens(&rig, 200).await;
+    rig.world.commit((0..200).map(|user| put(TASKS, user, 100 + user, 3)));
+    pass_time(&rig.world, 10).await;
+    screens.iter().for_each(|it| it.frames.lock().clear());
+    rig.set([Wire::Cut, Wire::Slow]);
+    rig.world.commit((0..200).map(|user| put(TASKS, 1000 + user, 100 + user, 3)));
+    sleep(MOMENT).await;
+    rig.world.commit((0..200).step_by(13).map(|user| (MEMBERS, user, None)));
+    let has_delete = |it: &Screen| it.frames.lock().iter().any(|frame| frame.to_string().contains("delete"));
+    let revocations = async {
+        while !screens.iter().step_by(13).all(has_delete) {
+            sleep(MOMENT / 5).await;
+        }
+    };
+    timeout(Duration::from_secs(10), revocations).await.unwrap();
+    let waiting = screens.iter().filter(|it| it.count("changes") == 0).count();
+    assert!(waiting > 25, "{waiting}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_channel_stays_with_a_node_that_is_stopping_until_the_next_has_room() {
     let rig = Rig::new().await;
     let screens = screens_on_one_node(&rig, 200).await;
