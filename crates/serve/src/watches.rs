@@ -2,9 +2,6 @@
 //!
 //! It keeps no change, and knows a group only by a short hash. It tells a lens how far its groups may have changed, and roughly
 //! which. The lens then reads the changes, so a false alarm costs only that read.
-//!
-//! A lens that resumes or is taken over begins to watch in the past. The index remembers roughly when each group last changed, so
-//! that such a lens need not ask the stores about all of its groups.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,8 +16,6 @@ use sv_query::Plan;
 
 /// An entry of the tree, whose nodes are about two thirds full, and the watch's own copy of the hash.
 const ENTRY_BYTES: usize = 18;
-/// The groups share so many records of their last change.
-const RECORDS: usize = 1 << 15;
 
 /// Its clones are the same index.
 #[derive(Clone, Default)]
@@ -32,8 +27,6 @@ struct All {
     heard: Position,
     is_inside: bool,
     arrangements: BTreeMap<ArrangementId, Arranged>,
-    /// By hash, a position after which no such group of those arrangements has changed. It is empty until there is one.
-    last_changes: Vec<Position>,
     /// The hash of a group, and the number of a watch.
     entries: BTreeSet<(u32, u32)>,
     watches: Vec<Option<Arc<Alarm>>>,
@@ -47,8 +40,6 @@ struct Arranged {
     by: KeySpec,
     /// An update that leaves these columns alone concerns no watch.
     slots: BTreeSet<Slot>,
-    /// Every change to those after this position is in [`All::last_changes`].
-    since: Position,
     users: usize,
 }
 
@@ -66,8 +57,6 @@ pub(crate) struct Watch {
     number: u32,
     alarm: Arc<Alarm>,
     plan: Arc<Plan>,
-    /// The latest [`Arranged::since`] of its arrangements.
-    known_since: Position,
     /// They ascend.
     hashes: Box<[u32]>,
 }
@@ -92,7 +81,6 @@ impl Watches {
     pub fn start(&self, position: Position) {
         let all = &mut *self.0.lock();
         (all.heard, all.is_inside) = (position, false);
-        all.last_changes.fill(position);
     }
 
     /// Call it before any scope gets as far as the batch. Returns the scopes whose clients must be woken once they may have.
@@ -102,14 +90,12 @@ impl Watches {
         for (id, Arranged { table, by, slots, .. }) in &all.arrangements {
             batch.each_key(*table, by, |key| {
                 let hash = hash(&Group { arrangement: *id, key: Key::from_encoded(key.encoded) });
-                let (transaction, change) = batch.change(key.of);
-                let sides = change.old.as_ref().zip(change.new.as_ref());
-                if sides.is_some_and(|(old, new)| old.agrees_with(new, slots.iter().copied())) {
+                let mut watches = all.entries.range((hash, 0)..=(hash, u32::MAX)).peekable();
+                let Some((transaction, change)) = watches.peek().map(|_| batch.change(key.of)) else {
                     return;
-                }
-                let record = &mut all.last_changes[hash as usize % RECORDS];
-                *record = transaction.position.max(*record);
-                if all.entries.range((hash, 0)..=(hash, u32::MAX)).next().is_some() {
+                };
+                let sides = change.old.as_ref().zip(change.new.as_ref());
+                if !sides.is_some_and(|(old, new)| old.agrees_with(new, slots.iter().copied())) {
                     let last: &mut Position = changed.entry(hash).or_default();
                     *last = transaction.position.max(*last);
                 }
@@ -130,24 +116,13 @@ impl Watches {
     /// A watch that has no groups yet.
     pub fn begin(&self, plan: &Arc<Plan>, scope: SubscriptionId) -> Watch {
         let all = &mut *self.0.lock();
-        let mut known_since = Position::default();
-        all.last_changes.resize(RECORDS, Position::default());
         for relation in &plan.relations {
             for (select, index, used) in relation.used_slots() {
                 let table = relation.plan.selects[select].table;
-                let new = || Arranged {
-                    table,
-                    by: index.by.clone(),
-                    slots: BTreeSet::new(),
-                    since: all.heard,
-                    users: 0,
-                };
-                let Arranged { slots, since, users, .. } =
+                let new = || Arranged { table, by: index.by.clone(), slots: BTreeSet::new(), users: 0 };
+                let Arranged { slots, users, .. } =
                     all.arrangements.entry(index.arrangement).or_insert_with(new);
-                if used.into_iter().filter(|slot| slots.insert(*slot)).count() > 0 {
-                    *since = all.heard.max(*since);
-                }
-                known_since = known_since.max(*since);
+                slots.extend(used);
                 *users += 1;
             }
         }
@@ -157,7 +132,7 @@ impl Watches {
             all.watches.len() as u32 - 1
         });
         all.watches[number as usize] = Some(alarm.clone());
-        Watch { all: self.clone(), number, alarm, plan: plan.clone(), known_since, hashes: Box::default() }
+        Watch { all: self.clone(), number, alarm, plan: plan.clone(), hashes: Box::default() }
     }
 }
 
@@ -186,8 +161,7 @@ impl sv_lens::Watch for Watch {
         }
         for gained in hashes.iter().filter(|it| self.hashes.binary_search(it).is_err()) {
             all.entries.insert((*gained, self.number));
-            let last_change = all.last_changes[*gained as usize % RECORDS].max(self.known_since);
-            if last_change.min(all.heard) > after && !planted!("lens-watches-too-late") {
+            if all.heard > after && !planted!("lens-watches-too-late") {
                 self.alarm.ring(*gained, all.heard);
             }
         }

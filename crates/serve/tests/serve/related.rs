@@ -89,44 +89,6 @@ async fn a_list_hears_only_of_its_own_parents_comments() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_list_that_resumes_reads_its_related_rows_changes_only_if_they_may_have_had_any() {
-    let (world, serve) = tracker().await;
-    let on = vec![("id".into(), "issue".into())];
-    let link = Link { name: "comments".into(), shape: "comments".into(), parent: 0, on, is_one: false };
-    let from = async |rank: i64| {
-        let filter = format!("team = 1 NARROWED BY rank + 0 >= {rank} ORDER BY rank LIMIT 2");
-        let relations = vec![Related { link: link.clone(), shape: shape("comments", "team > 0") }];
-        serve.subscribe(&Shape { relations, ..shape("issues", &filter) }).await.unwrap()
-    };
-    let missed = async |rank: i64, offset: Position| {
-        let (mut feed, mut ids) = (from(rank).await.follow_to_send(offset), Vec::new());
-        loop {
-            let chunk = feed.next().await.unwrap();
-            ids.extend(
-                chunk.events.iter().map(|it| values(it.candidate.after.as_ref().unwrap())[0].unwrap()),
-            );
-            if chunk.current {
-                return ids;
-            }
-        }
-    };
-    // Nothing has been watched yet, so the worker knows nothing of this change.
-    from(90).await.hydrate().await.unwrap();
-    let before = world.commit([]);
-    world.commit([put(COMMENTS, 1000, 30, 1)]);
-    sleep(Duration::from_millis(100)).await;
-    let _other = live(&from(0).await).await;
-    assert_eq!(missed(30, before).await, [1000]);
-
-    let offset = world.commit([]);
-    world.commit([put(COMMENTS, 1001, 20, 1)]);
-    sleep(Duration::from_millis(100)).await;
-    world.0.lock().reads = 0;
-    assert_eq!((missed(10, offset).await, world.0.lock().reads), (vec![], 0));
-    assert_eq!(missed(20, offset).await, [1001]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_parent_brings_its_first_comments_and_takes_them_away() {
     let (world, serve) = tracker().await;
     let mut feed = live(&list(&serve, " ORDER BY id DESC LIMIT 1").await).await;
