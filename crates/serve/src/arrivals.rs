@@ -401,8 +401,13 @@ impl State {
     }
 
     fn next_queue(&self) -> Option<usize> {
-        let can_go = |it: &Queue| !it.begun.is_empty() || !it.waiting.is_empty() && it.has_places();
-        (0..=LASTING).filter(|it| can_go(&self.queues[*it])).min_by_key(|it| self.queues[*it].due)
+        // Even a small share of a takeover's time would keep those who lack a change waiting for that much longer.
+        let has_takeovers = !self.queues[Need::Takeover as usize].waiting.is_empty();
+        let can_go = |&(index, it): &(usize, &Queue)| {
+            let must_wait = has_takeovers && index == Need::Nothing as usize;
+            !it.begun.is_empty() || !it.waiting.is_empty() && it.has_places() && !must_wait
+        };
+        self.queues.iter().enumerate().filter(can_go).min_by_key(|(_, it)| it.due).map(|(index, _)| index)
     }
 
     /// Work that begins with these steps has a number, and takes its places.

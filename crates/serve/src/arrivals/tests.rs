@@ -105,7 +105,7 @@ async fn a_new_query_passes_a_takeover_and_those_who_lack_a_change_pass_those_wh
     while tasks.join_next().await.is_some() {}
     let order = order.lock();
     let last = |need| order.iter().rposition(|it| *it == need).unwrap();
-    assert!(last(Need::Opening) < 500 && last(Need::Takeover) < 1500, "{order:?}");
+    assert!(last(Need::Opening) < 500 && last(Need::Takeover) < 1030, "{order:?}");
 }
 
 #[tokio::test(start_paused = true)]
