@@ -88,6 +88,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Taking over many channels](takeover.md): why a standby has no queries, and how a worker sets the pace at which channels come to it.
 - [Who costs what, and who waits](top.md): a ledger that exists only while `sharedview top` asks, and how it names users whom workers know only by a hash.
 - [Balancing that does not feed itself](stable-balancing.md): why conversations moved with no fault, and how a worker now sets the pace of moves that can wait.
+- [Where a takeover waits](where-a-takeover-waits.md): half of screens misses 2 s at a kill for want of CPU, and what would and would not change that.
 - [One queue for all who arrive](one-queue.md): why an overload fed itself at the edges, how arrivals get only spare time, and what channels do while Postgres is down.
 - [What a busy link costs](busy-links.md): one stream in both directions at a pace, why long polls stay dear, and where an edge's memory goes.
 - [Cheaper writes, polls and connections](cheap-writes.md): a link without HTTP/2, long polls from one stream, and why heartbeats stay with the workers.

@@ -36,6 +36,12 @@ An edge also scores only the nodes of one zone for a conversation, and takes a l
 
 The first row is 2.3% of the conversations each second, where the fleet had 0.5% to 1.2%. In the old build each second row of a test also counts some moves that the one before had set off. **The model does not reproduce the collapse,** since its moves cost nothing. [Three tests](../crates/serve/tests/serve/edges/pace.rs) cover the receiver's part with real workers, streams, long polls and channels. With reads of 2 s, 128 of about 500 moves began in 15 s, and with a worker that was 0.75 s late, none did. No change was measured alone.
 
+## In the fleet
+
+One run had this change together with those to the stores, so neither was measured alone. The zone's outage of 45 s no longer brought the cluster down. At its return 2,000 to 8,000 conversations a second moved, and the p99 of each 5 s was 0.9 to 2.7 s.
+
+**Moves with no fault did not stop.** They were 2,500 to 17,000 a second, while three of 15 serve nodes lost 27% to 60% of their time to the host and were 1 to 3 s late off and on. Such a node was relieved only after 10 to 15 s. We think that it is seldom late for 2.7 s at a stretch. A worker takes a third of a core there with hardly any clients, so shedding a part does not cure the node.
+
 ## What we did not choose
 
 - **To start a returning node at the head of the log.** That would empty its row cache, which the log brings forward with no read at all. Its clients would then fill the cache from the stores, just when those are weakest. Only subscriptions make a replay read.
