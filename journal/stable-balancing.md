@@ -42,6 +42,8 @@ One run had this change together with those to the stores, so neither was measur
 
 **Moves with no fault did not stop.** They were 2,500 to 17,000 a second, while three of 15 serve nodes lost 27% to 60% of their time to the host and were 1 to 3 s late off and on. Such a node was relieved only after 10 to 15 s. We think that it is seldom late for 2.7 s at a stretch. A worker takes a third of a core there with hardly any clients, so shedding a part does not cure the node.
 
+**A rolling deployment made the p99 2 to 13 s.** Its waves overlapped, so up to four of a zone's five nodes were stopping at once. A handover took 8 s while the zone had room, and otherwise ran into its 30 s, after which the rest were taken over at once. A restarted node had 36,000 requests catching up, probably because an idle stream's mark is older than its new standby. A move that waited until the mark had passed the standby's start would need no catch-up. That is not built.
+
 ## What we did not choose
 
 - **To start a returning node at the head of the log.** That would empty its row cache, which the log brings forward with no read at all. Its clients would then fill the cache from the stores, just when those are weakest. Only subscriptions make a replay read.
