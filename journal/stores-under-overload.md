@@ -44,7 +44,7 @@ The fleet's next run had these changes, the serve nodes' new pace of moves and m
 | afterwards | 2.7, which was all it could get, until the end | 1.2 to 2.0 |
 | shards gained | 63 to 72 | 0 |
 
-The stores were never saturated in that run, so **the schedule has only its unit tests** to show what it does under overload.
+The outage did not saturate the stores, so **the schedule has only its unit tests** to show what it does under overload. A rolling deployment later in that run, whose waves overlapped, took the six stores to 21 cores with 30,000 pages of catch-up a second. The cluster did not collapse, but its p99 was 2 to 13 s, and we have not looked at where the stores' time went. No shard moved in it.
 
 ## What is left
 
