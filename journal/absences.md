@@ -10,7 +10,7 @@
 
 The machine was a 32-core EPYC VM with a load average of 85 to 150. The builds had frame pointers and no link-time optimisation, except the release. Three builds ran side by side, and runs of one build differ by up to 30%, so compare only within a run. No answer was wrong.
 
-The first table is two runs of `sweep --scenario tenants --quick`. *Before* is `18539c38`.
+The first table is two runs of `sweep --scenario tenants --quick`, whose largest tenant has 50,000 rows. *Before* is `18539c38`.
 
 | µs of CPU for each | release | before | after | share of the release's | aim |
 |---|--:|--:|--:|--:|--:|
@@ -36,6 +36,8 @@ The second is another support desk, with another schema, through the TypeScript 
 | a further query | 4,069 | 1,450 | 1,818 |
 | a commit, with its deliveries | 1,880 | 1,650 | 1,570 |
 | a grant | 12,468 | 1,039 | 1,558 |
+
+The run in which every subscription had ended used `--linger 1s` and 79 s away, and a build without the last three of the smaller changes in bold.
 
 The further queries and the grants were dearer afterwards. The further queries were dear in just the runs whose first screens were cheap, so the store's reading ahead probably fell into the later phase. That was not checked. A grant there takes 15 to 25 ticks of the clock that was read.
 
