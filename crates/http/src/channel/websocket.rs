@@ -215,3 +215,20 @@ fn inflate(mut deflated: Vec<u8>) -> Result<Vec<u8>, Close> {
     let text = outcome.map_err(|_| Close::malformed("a compressed message does not inflate"))?;
     if text.len() > MAX_FRAME_BYTES { Err(Close::TooLarge) } else { Ok(text) }
 }
+
+#[test]
+fn a_compressed_message_cannot_copy_from_an_earlier_one() {
+    use flate2::{Compress, Compression, FlushCompress};
+    let (mut compressor, token) =
+        (Compress::new(Compression::default(), false), b"the token of another client");
+    // The second has only a reference to the first.
+    let [first, second] = [(); 2].map(|()| {
+        let mut deflated = Vec::with_capacity(100);
+        compressor.compress_vec(token, &mut deflated, FlushCompress::Sync).unwrap();
+        deflated[..deflated.len() - 4].to_vec()
+    });
+    for _ in 0..2 {
+        assert_eq!(inflate(first.clone()), Ok(token.to_vec()));
+        assert_eq!(inflate(second.clone()), Err(Close::malformed("a compressed message does not inflate")));
+    }
+}

@@ -20,7 +20,10 @@ pub struct Screen {
 
 impl Screen {
     pub fn open(door: &Door, user: i64) -> Screen {
-        let LocalChannel { to_node, from_node } = door.channels.open().unwrap();
+        Screen::on(door.channels.open().unwrap(), user)
+    }
+
+    fn on(LocalChannel { to_node, from_node }: LocalChannel, user: i64) -> Screen {
         let screen = Screen { to_node, frames: Arc::default() };
         screen.send(json!({ "type": "open", "token": token(user) }));
         (0..QUERIES).for_each(|id| screen.narrow(id));
@@ -89,6 +92,37 @@ async fn a_standby_is_sent_a_users_scope_once_and_nothing_of_their_queries_until
     pass_time(&rig.world, 2).await;
     let bytes = rig.nodes.sent_bytes.lock()[1];
     assert!(screen.has_moved() && bytes < 1024 * QUERIES as usize, "a takeover sent {bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_whose_pages_the_link_has_written_by_itself_have_standbys_and_are_taken_over() {
+    let rig = Rig::new().await;
+    rig.set([Wire::Open, Wire::Cut]);
+    rig.world.commit([put(MEMBERS, 0, 100, 0), put(TEAM_PROJECTS, 100, 100, 100)]);
+    pass_time(&rig.world, 1).await;
+    let door = door_for_users(&rig.edge, &rig.world);
+    let screen = Screen::on(door.channels.open_with_outlet().unwrap(), 0);
+    pass_time(&rig.world, 2).await;
+    rig.set([Wire::Open; 2]);
+    pass_time(&rig.world, 2).await;
+    assert_eq!(rig.counts(), [1, 1]);
+
+    // The standby hears of another scope although the client sends nothing more.
+    let url = "/v1/shapes/mine?replica=full&where=assignee%2B0=50";
+    screen.send(json!({ "type": "add", "id": 50, "url": url, "offset": "-1" }));
+    sleep(2 * MOMENT).await;
+    assert_eq!(rig.counts(), [2, 2]);
+    screen.narrow(QUERIES);
+    sleep(MOMENT).await;
+    assert_eq!(screen.count("page"), QUERIES as usize + 2);
+
+    screen.frames.lock().clear();
+    rig.set([Wire::Cut, Wire::Open]);
+    rig.world.commit([put(TASKS, 1000, 100, QUERIES.into())]);
+    pass_time(&rig.world, 2).await;
+    assert_eq!(["changes", "page", "ended", "closed"].map(|kind| screen.count(kind)), [1, 0, 0, 0]);
+    let members = |frame: &Value| frame["joined"].as_array().map(Vec::len);
+    assert_eq!(screen.frames.lock().iter().find_map(members), Some(QUERIES as usize + 2));
 }
 
 #[tokio::test(start_paused = true)]
