@@ -71,6 +71,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Fewer reads of the store](fewer-reads-of-the-store.md): workers share a move's read, and quiet groups' changes are not asked for.
 - [A plan for each text](templates.md): planning records what it does with the values, and what admitting a query still costs.
 - [The cost of an opening](cost-of-an-opening.md): a shape as a shared text and its values, what waiting for the source costs, and why the goals were missed.
+- [Three attempts at cheaper openings](cheaper-openings.md): the profile is flat. Warm blocks for the allocator and a deflater of our own both lost, and a first page now wakes no task.
 - [The layers of `http`](http-layers.md): two protocols on one gate and one admission, with no circles.
 - [One writer, and workers that only read](writer-and-workers.md): a task leaves requests for the owner of the views, and what still keeps workers on one thread.
 - [Workers on threads](workers-on-threads.md): the writer reads and routes each move once, and the workers decide side by side.
