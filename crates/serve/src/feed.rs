@@ -326,8 +326,10 @@ impl Feed {
         async move {
             while !feed.gives_up().await {
                 let page = unless(feed.outrun(), pin!(feed.page())).await;
-                if let Some(page) = page {
-                    return (feed, page);
+                match page {
+                    Some(Ok(page)) if feed.is_in_long_transaction(&page).await => break,
+                    Some(page) => return (feed, page),
+                    None => {}
                 }
             }
             (feed, Err(TOO_FAR_BEHIND))
@@ -345,6 +347,7 @@ impl Feed {
         }
     }
 
+    /// It is cancel-safe, so it must wait for nothing once the feed has moved.
     async fn page(&mut self) -> Result<Chunk, Refusal> {
         // One that has stopped only to be weighed may still be within its tail.
         if self.memory.is_some()
@@ -360,12 +363,15 @@ impl Feed {
         {
             return Err(TOO_FAR_BEHIND);
         }
-        let page = self.catch_up().await.map(|step| self.pass(step))?;
-        let is_long = self.is_inside_transaction()
+        self.catch_up().await.map(|step| self.pass(step))
+    }
+
+    /// Whether an aggregate that has just had this page had better start again.
+    async fn is_in_long_transaction(&self, page: &Chunk) -> bool {
+        self.is_inside_transaction()
             && self.pages_asked.is_power_of_two()
             && page.events.len() * self.pages_asked as usize > LONG_TRANSACTION_ROWS
-            && Box::pin(self.client.sums_quickly()).await;
-        if is_long { Err(TOO_FAR_BEHIND) } else { Ok(page) }
+            && Box::pin(self.client.sums_quickly()).await
     }
 
     async fn advance(&mut self, until: Until) -> Result<Chunk, Refusal> {

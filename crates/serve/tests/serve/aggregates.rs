@@ -1,5 +1,7 @@
 //! An aggregate on a channel refetches, where that costs less than what it has missed.
 
+use std::time::Duration;
+
 use sv_query::{Grouping, Origin, Shape};
 use sv_serve::{Admitted, Channel, Config, Received, Refusal, Resumption, Subscription, Update, admit};
 
@@ -64,6 +66,51 @@ async fn rows_before_refetch(projects: i64) -> usize {
             }
         }
         assert!(rows < 30_000);
+    }
+}
+
+/// It is outrun at another moment for each delay, and cannot refetch, since only changes can be read.
+#[tokio::test(start_paused = true)]
+async fn it_loses_no_page_of_a_large_transaction_while_hot_rows_outrun_it() {
+    const ROWS: usize = 24_000;
+    for delay in (1..=20).map(|step| step * Duration::from_millis(30)) {
+        let (world, shape) = (kestrel(), counted("assignee = 1", "sum(project)"));
+        let serve = world.serve(Config { page_bytes: 32 << 10, ..Config::default() }).await;
+        let before = serve.subscribe(&counted("assignee = 2", "sum(project)")).await.unwrap().head();
+        let large = world.commit((0..ROWS as i64).map(|id| put(TASKS, id, 1, 1)));
+        pass_time(&world, 1).await;
+        let sync = async |it: Subscription, handle| {
+            Ok(Resumption { received: Received::Through(it.head()), handle: Some(handle), ..NEW })
+        };
+        let client = admit(&serve, &shape, &NEW, sync).await.unwrap();
+        let [mut current, mut behind] = [(); 2].map(|()| Channel::open(&serve).unwrap());
+        current.resume(0, Tasks(serve.clone(), shape.clone()), client);
+        current.next().await.unwrap();
+        let end = world.commit_each((2..600).map(|version| put(TASKS, 0, version, 1)));
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        current.next().await.unwrap();
+
+        world.0.lock().rows_are_away = Some(Duration::from_secs(60));
+        world.0.lock().delay = Some(Box::new(move || delay));
+        let client = Resumption { received: Received::Through(before), ..client };
+        behind.resume(0, Tasks(serve.clone(), shape), client);
+        let read = async {
+            let mut rows = 0;
+            loop {
+                let Update::Changes(changes, checkpoint) = behind.next().await.unwrap() else {
+                    panic!("it has ended")
+                };
+                let events = changes.iter().flat_map(|it| it.events());
+                rows += events.filter(|it| it.candidate.position == large).count();
+                if checkpoint.is_some_and(|it| it.position >= end) {
+                    return rows;
+                }
+            }
+        };
+        tokio::select! {
+            rows = read => assert_eq!(rows, ROWS, "with reads of {delay:?}"),
+            () = pass_time(&world, 100) => panic!("it has not caught up"),
+        }
     }
 }
 
