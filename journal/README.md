@@ -77,6 +77,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Workers on threads](workers-on-threads.md): the writer reads and routes each move once, and the workers decide side by side.
 - [Workers that are whole engines](whole-workers.md): one log and one set of limits for several engines, which never wait for each other, and where that does not scale.
 - [What following the log costs](following-the-log.md): keys are made once for the node, and a takeover needs workers in proportion to the users.
+- [One message on a link for each batch](one-message-for-a-batch.md): commits that concern nobody are a twentieth of a serve node, and a worker's cost is work that the others repeat.
 - [A serve node under steady load](steady-load.md): a flat profile, two builds in one run, and resumes that made a long run late.
 - [Operators](operators.md): plain rows and windows behind one type, and events with a relation, a weight and several encodings.
 - [One tuning](tuning.md): every threshold counts when it is reached, and random tests shrink them until they are.
@@ -216,6 +217,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Filters that are tested in place](filters-in-place.md): searches and permissions are tested on encoded rows, and what a second application showed.
 - [Reading ahead](reading-ahead.md): a small arrangement is filled whole once its single fills have cost as much.
 - [Storms, hot rows and shares](fair-shares.md): filtered windows share a storm's pages, and users take turns at the store. A refetch does not rescue a hot row's team.
+- [A hot row's readers start again](hot-rows.md): the evidence is shared, and the verdict comes from a timer, since a feed that counts its backlog starves with it.
 - [What one narrowed query costs](resting-lenses.md): a lens rests with its scope, is planned once, and lingers for its client.
 - [What a delivery costs its worker](cost-of-a-delivery.md): windows step in place with a margin of keys, and a channel sleeps through changes that it does not want. Three tenths went, and the aim is missed.
 - [Tests that changed with the new path](tests-changed-with-the-new-path.md): what each no longer shows, by a reader who changed none.
