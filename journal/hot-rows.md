@@ -6,7 +6,7 @@ One row that 200 of 2,000 people see is updated 3,000 times a second for 20 s. E
 
 That rule could never have met the limit, since it waits for 30 s of lateness and the whole event lasts 20. So **the promise of `--resume-grace` has an exception now.** A channel's query that is 2 s behind hot rows refetches.
 
-Every figure below is one run of that script, on a 32-core VM with a load average of 90 to 300.
+**The team now recovers, but both limits are missed on these small nodes.** Every figure below is one run of that script, on a 32-core VM with a load average of 90 to 300.
 
 ## What was tried
 
@@ -14,7 +14,7 @@ Every figure below is one run of that script, on a 32-core VM with a load averag
 |---|---|---|
 | The engine drops a scope that is 1 s late with hot rows. Each feed looks at the events that it is offered, and gives up if it has lost ground between two offers (`e8e7a99a`). | It was 40 s late after 22 s of quiet, with 268 refetches. | A feed was hardly ever offered a second part. |
 | What is known is kept with the subscription, and a feed's step has a deadline (`a8ad9a56`). | Half were current when the row stopped, and 97% of everybody after 1.6 s. Some were still 16 s late. | About 600 pages of catch-up waited on each node, mostly for feeds that had already given up. Admissions waited behind them with no deadline. |
-| **Abandoned pages are refused, and admissions are watched too** (`fb03ce87`). | Not yet measured. | Chosen. |
+| **Abandoned pages are refused, and admissions are watched too** (`fb03ce87`). | 97% of everybody were current after 3.7 s. Of the 200, 186 were after 5 s, and all after 15 s. | Chosen. Only this run also counted the queries that were still loading, and compared 1,122 results with Postgres. None was wrong. |
 
 **The wrong guess was that the engine was the limit.** Its scopes looked stalled, but deciding a version takes well under a microsecond when a team shares the bundle. The lenses are the limit. The driver ends its slice once it has woken enough work for its clients, so one delivery of a thousand versions to six lenses ends a slice. The engine then falls behind only because it waits for them, and so do its pages of catch-up. In the first design a node gave 421 pages in 40 s.
 
@@ -29,6 +29,8 @@ So a rule that counts what a feed has consumed starves along with the feed. The 
 
 Asking for repeated rows keeps storms, bulk updates and a general overload out of this rule. None of those has a backlog that a refetch would shorten.
 
+**The deadline brought a bug,** which a second reader found. An aggregate's step moved the feed and then waited once more, so an interruption there lost a page. Whatever the deadline can interrupt must wait for nothing once the feed has moved.
+
 ## What was not built
 
 - **Parking a scope until its rows cool.** It would spare the worker two seconds of useless steps in each round of refetches, but its users would see nothing for as long as the heat lasts.
@@ -37,7 +39,8 @@ Asking for repeated rows keeps storms, bulk updates and a general overload out o
 
 ## What is left
 
-- **The others are not within the gates while the row is hot.** In the second design their p99 reached 1.8 s on these quarter cores, and a screen took 0.6 s to open, against 55 ms before. Every user has an allowance in each round of the scheduler, and a hundred hot users spend all of theirs.
+- **The others are later while the row is hot than they were without refetches.** Their worst p99 of a second was 0.6 s in the first design, 1.8 s in the second and 2.3 s in the third. A typical screen opened in 0.4, 0.6 and 1.0 s, against 55 ms with no hot row. The third design makes about 200 refetches a second, beside 280 ordinary openings, on half a core in all. Parking, or a pause that doubles between one query's refetches, is what we would try next.
+- **The last of the team take 15 s.** A tenth of their standing queries were still loading after 5 s. We did not find out why.
 - A query refetches about every three seconds while the heat lasts, even if the hot row is not in its result.
 - A client whose socket is blocked for over 2 s while its rows are that hot refetches, although it might have caught up.
 - Neither the simulation nor Kestrel has a row that is hot enough.
