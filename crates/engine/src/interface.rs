@@ -68,7 +68,7 @@ pub enum Input {
     /// Asks for an [`Effect::Deliver`] once a live subscription has reached the present frontier, even if it has
     /// no events.
     Await(SubscriptionId),
-    /// Makes a subscription that is [outrun](crate::Engine::outrun) fall behind. It is live again at the head once it is asked for.
+    /// Makes a subscription that hot rows have outrun fall behind. It is live again at the head once it is asked for.
     GiveUp(SubscriptionId),
     /// Nobody wants these pages of catch-up any more, so they may be refused. It replaces the last such list.
     Abandoned(Vec<RequestId>),

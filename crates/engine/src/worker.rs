@@ -31,7 +31,7 @@ pub struct Worker {
     pub scheduler: Scheduler,
     /// Tasks that can go on only when the rest of a large transaction has arrived.
     pub parked: Vec<Task>,
-    /// See [`Input::Abandoned`](crate::Input::Abandoned).
+    /// The pages of catch-up that nobody wants any more.
     pub abandoned: Set<RequestId>,
     pub counters: Counters,
     /// What the writer has yet to do for it.

@@ -1,6 +1,6 @@
 //! What is known of a subscription's hot rows, which change far more often than a client can be sent their versions.
 //!
-//! Whoever meets such a backlog notes it here, so that the subscription's other feeds can [give up](crate::feed) without
+//! Whoever meets such a backlog notes it here, so that the subscription's other feeds can give up without
 //! reading any of it. See `journal/hot-rows.md`.
 
 use parking_lot::Mutex;
@@ -9,7 +9,6 @@ use sv_model::Position;
 
 use crate::lag::PROMISED_DELAY;
 use crate::recent::RecentFrontiers;
-use crate::weighing::MESSAGE_BYTES;
 
 /// Nothing is given up before it is so many ticks late.
 pub(crate) const LATE_TICKS: usize = (PROMISED_DELAY.as_millis() / TICK.as_millis()) as usize;
@@ -30,18 +29,12 @@ struct Stretch {
 }
 
 impl Heat {
-    /// So many changes of hot rows, with so many bytes each, have come between two positions.
-    pub fn note(
-        &self,
-        recent: &RecentFrontiers,
-        [first, last]: [Position; 2],
-        [changes, row_bytes]: [usize; 2],
-    ) {
+    /// So many changes of hot rows, whose messages have so many bytes each, have come between two positions.
+    pub fn note(&self, recent: &RecentFrontiers, [first, last]: [Position; 2], [changes, bytes]: [usize; 2]) {
         let Some((from, to)) = recent.ticks_since(first).zip(recent.ticks_since(last)) else { return };
         let rate = changes / from.saturating_sub(to).max(1);
         if rate >= FEWEST_CHANGES {
-            let (mut known, bytes_per_tick) =
-                (self.0.lock(), rate as u64 * (MESSAGE_BYTES + row_bytes as u64));
+            let (mut known, bytes_per_tick) = (self.0.lock(), rate as u64 * bytes as u64);
             let earlier = known
                 .take()
                 .filter(|it| recent.ticks_since(it.last).is_some_and(|it| it < from + QUIET_TICKS));

@@ -10,6 +10,7 @@ use super::State;
 use crate::capacity::OVER_CAPACITY;
 use crate::heat::LATE_TICKS;
 use crate::lag::Lag;
+use crate::weighing::MESSAGE_BYTES;
 
 impl State {
     /// It is called at each tick. A client that starts again then finds its subscription at the head.
@@ -20,9 +21,9 @@ impl State {
             self.is_outrun = !self.requests.is_empty();
             self.step(Input::Abandoned(abandoned));
         }
-        for (id, changes) in self.engine.outrun(span[0]) {
+        for (id, [changes, row_bytes]) in self.engine.outrun(span[0]) {
             self.is_outrun = true;
-            self.tails[id].heat.note(&self.front.recent, span, changes);
+            self.tails[id].heat.note(&self.front.recent, span, [changes, MESSAGE_BYTES as usize + row_bytes]);
             self.step(Input::GiveUp(id));
         }
     }
