@@ -12,6 +12,8 @@ use crate::lane::Lane;
 /// A client is given at most this many of the tail's events at a time, which bounds what a stalled one keeps alive.
 /// No transaction of a scope has more.
 const CHUNK_EVENTS: usize = 4096;
+/// About what the protocol adds to a row to make a message of it.
+pub(crate) const MESSAGE_BYTES: u64 = 200;
 
 /// The next part of a client's stream.
 #[derive(Clone, Debug)]

@@ -7,11 +7,10 @@ use sv_model::{Position, Row};
 use tokio::time::timeout;
 
 use crate::client::Client;
+use crate::tail::MESSAGE_BYTES;
 
 /// A client is sent up to this many times its rows in changes, on top of the fixed allowance.
 pub(crate) const ROWS_FACTOR: u64 = 8;
-/// About what the protocol adds to a row to make a message of it.
-pub(crate) const MESSAGE_BYTES: u64 = 200;
 /// Rows may have to come from Postgres, which a resume does not otherwise need. It waits only this long for a page.
 const PAGE_PATIENCE: Duration = Duration::from_secs(1);
 

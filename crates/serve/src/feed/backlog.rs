@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep};
 
 use super::Feed;
 use crate::heat::LATE_TICKS;
-use crate::tail::Found;
-use crate::weighing::{MESSAGE_BYTES, ROWS_FACTOR, weigh_rows, weight_of};
+use crate::tail::{Found, MESSAGE_BYTES};
+use crate::weighing::{ROWS_FACTOR, weigh_rows, weight_of};
 
 /// A client that has merely been asleep catches up within this time, and so is sent all that it missed.
 const TRYING_TIME: Duration = Duration::from_secs(5);

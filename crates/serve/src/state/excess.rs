@@ -10,7 +10,7 @@ use super::State;
 use crate::capacity::OVER_CAPACITY;
 use crate::heat::LATE_TICKS;
 use crate::lag::Lag;
-use crate::weighing::MESSAGE_BYTES;
+use crate::tail::MESSAGE_BYTES;
 
 impl State {
     /// It is called at each tick. A client that starts again then finds its subscription at the head.
