@@ -43,7 +43,7 @@ impl Drop for Entry {
 #[derive(Default)]
 pub(crate) struct Parked {
     all: Mutex<Map<Digest, Entry>>,
-    /// Whether the node has no time for [absent clients](crate::absences).
+    /// Whether the node has no time for absent clients.
     pub is_node_busy: AtomicBool,
 }
 
