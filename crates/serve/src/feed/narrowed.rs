@@ -131,7 +131,7 @@ impl Feed {
         }
     }
 
-    /// Takes the lens of [an absent client](crate::absences) through what its scope's tail has. It is `None` if that takes the
+    /// Takes the lens of an absent client through what its scope's tail has. It is `None` if that takes the
     /// store's history, a large move or a subscription of its own, which are too dear for a client who may not come back.
     pub(crate) async fn through_tail(mut self, memory: Memory) -> Option<Missed> {
         let (narrowed, found) =
