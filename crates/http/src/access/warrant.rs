@@ -84,17 +84,23 @@ impl Grant {
     }
 }
 
-/// An instant crosses a link as the time that is left until it, so the nodes' clocks need not agree.
+/// An instant crosses a link as the time that is left until it, so the nodes' clocks need not agree. One that has passed
+/// crosses as the time since, or a worker would take a token that expired long ago for one that has only just done so.
 pub mod time_left {
     use super::*;
 
     pub fn serialize<S: serde::Serializer>(at: &Instant, output: S) -> Result<S::Ok, S::Error> {
-        at.saturating_duration_since(Instant::now()).serialize(output)
+        let now = Instant::now();
+        let nanos = |time: Duration| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX);
+        (nanos(at.saturating_duration_since(now)) - nanos(now.saturating_duration_since(*at)))
+            .serialize(output)
     }
 
     pub fn deserialize<'de, D: serde::Deserializer<'de>>(input: D) -> Result<Instant, D::Error> {
-        let at = Instant::now().checked_add(Duration::deserialize(input)?);
-        at.ok_or_else(|| serde::de::Error::custom("a time is too far ahead"))
+        let (left, now) = (i64::deserialize(input)?, Instant::now());
+        let time = Duration::from_nanos(left.unsigned_abs());
+        let at = if left < 0 { now.checked_sub(time) } else { now.checked_add(time) };
+        at.ok_or_else(|| serde::de::Error::custom("a time is too far away"))
     }
 }
 

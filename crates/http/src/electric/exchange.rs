@@ -220,7 +220,7 @@ impl Exchange {
 
     fn ask_again(&mut self) -> Result<(), Refusal> {
         let (mut question, mark) = (self.question.clone().ok_or(BROKEN_OFF)?, self.call.mark());
-        // A worker gives a request that has just expired time to answer, and cannot tell how long ago this one did.
+        // A worker would give a request that has just expired time to answer.
         if question.continuation.expiry.is_some_and(|expiry| expiry.0 <= Instant::now()) {
             return Err(BROKEN_OFF);
         }

@@ -97,18 +97,25 @@ impl Door {
     }
 
     pub async fn get(&self, url: &str, coding: &str) -> Response<Incoming> {
+        self.send(Request::get(url).header("accept-encoding", coding)).await
+    }
+
+    pub async fn send(&self, request: hyper::http::request::Builder) -> Response<Incoming> {
         let (ours, theirs) = tokio::io::duplex(1 << 12);
         tokio::spawn(self.server.serve(theirs));
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(ours)).await.unwrap();
         tokio::spawn(connection);
-        let request = Request::get(url).header("accept-encoding", coding).body(Empty::<Bytes>::new());
-        sender.send_request(request.unwrap()).await.unwrap()
+        sender.send_request(request.body(Empty::<Bytes>::new()).unwrap()).await.unwrap()
     }
 }
 
 pub fn token(user: i64) -> String {
-    let claims = json!({ "sub": user.to_string(), "iat": 1, "exp": u32::MAX });
+    token_until(user, u32::MAX.into())
+}
+
+pub fn token_until(user: i64, expiry: u64) -> String {
+    let claims = json!({ "sub": user.to_string(), "iat": 1, "exp": expiry });
     let key = jsonwebtoken::EncodingKey::from_secret(SECRET.as_bytes()).unwrap();
     jsonwebtoken::encode(&Default::default(), &claims, &key).unwrap()
 }

@@ -39,6 +39,29 @@ async fn a_client_that_drops_or_renews_a_shape_as_it_is_withdrawn_is_sent_no_lat
     }
 }
 
+/// The token's time is counted from its request on the paused clock. If it has expired by the real one, that is a 401 too.
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_token_expires_while_it_waits_for_a_node_is_sent_no_row() {
+    let rig = Rig::new().await;
+    let door =
+        Door::with_shapes(Upstream::Edge(rig.edge.clone()), rig.world.clone(), &file(1, "project = $1"));
+    rig.set([Wire::Cut; 2]);
+    sleep(MOMENT).await;
+    let ask = |seconds: u64| {
+        let token = clients::token_until(1, jsonwebtoken::get_current_timestamp() + seconds);
+        let request = hyper::Request::get("/v1/shapes/mine?offset=-1");
+        door.send(request.header("authorization", format!("Bearer {token}")))
+    };
+    let come_back = async {
+        pass_time(&rig.world, 5).await;
+        rig.world.commit([put(TASKS, 1, 1, 7)]);
+        rig.set([Wire::Open; 2]);
+        pass_time(&rig.world, 2).await;
+    };
+    let (expired, valid, ()) = tokio::join!(ask(3), ask(3600), come_back);
+    assert_eq!([expired.status(), valid.status()], [401, 200]);
+}
+
 /// An earlier epoch's catalog has the earlier policies, under which an imported shape would be served again.
 #[tokio::test(start_paused = true)]
 async fn an_edge_does_not_keep_the_epoch_of_a_node_that_has_missed_the_next() {
