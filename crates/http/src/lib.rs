@@ -18,6 +18,9 @@
 //!
 //! A node keeps no session for a client between requests. A handle and an offset tell any node where to go on.
 
+// Proving that a conversation's future is `Send` goes through every await from here to the row cache.
+#![recursion_limit = "256"]
+
 mod access;
 mod admission;
 mod channel;
