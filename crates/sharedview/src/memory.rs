@@ -27,6 +27,16 @@ pub fn account(limit: usize) -> Account {
     account
 }
 
+/// Has the allocator give back what is freed after a tenth of a second, in pieces of 64 KiB. By default it waits for seconds,
+/// and keeps any piece that is smaller than a huge page. What one stage of a large transaction has freed then adds to the
+/// next stage's peak. This is for a process without huge pages. See `journal/flaky-tests.md`.
+pub fn give_back_promptly() {
+    use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_arena_purge_mult, mi_option_purge_delay};
+    mimalloc::option_set(mi_option_purge_delay, 25);
+    mimalloc::option_set(mi_option_arena_purge_mult, 4);
+    mimalloc::option_set(mi_option_arena_purge_min_size, 64);
+}
+
 /// The allocator may keep what a burst has freed for as long as the process runs, which would leave the account full.
 async fn release_freed_memory(account: Account) {
     loop {

@@ -41,6 +41,9 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
         !arguments.is_single_process()
             && [Role::Serve, Role::Store, Role::Edge].into_iter().any(|it| cluster.has(it)),
     );
+    if arguments.is_single_process() {
+        crate::memory::give_back_promptly();
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let outcome = runtime.block_on(serve(arguments));
     runtime.shutdown_timeout(Duration::from_secs(1));
