@@ -207,6 +207,17 @@ impl Follower {
         Follower::take(&PostgresSource::new(source_config(url))?, catalog).await
     }
 
+    /// Before Postgres 18, a walsender fails at a change from a time when the publication did not exist. That can be just after
+    /// the session has opened. Like ingest, this then opens the next, until one has reached the present.
+    pub async fn open_after_lost_publication(url: &str) -> Result<Follower> {
+        let source = PostgresSource::new(source_config(url))?;
+        eventually("a session that reaches the present", LIMIT, async || {
+            let mut follower = Follower::take(&source, Catalog::default()).await?;
+            follower.news().await.map(|_| follower)
+        })
+        .await
+    }
+
     pub async fn take(source: &PostgresSource, catalog: Catalog) -> Result<Follower> {
         let opened = eventually("the slot", LIMIT, async || match source.open(false).await {
             Err(

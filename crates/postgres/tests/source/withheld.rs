@@ -104,7 +104,7 @@ async fn a_lost_schema_or_publication_changes_nothing_about_what_is_synced(
         follower.stop(&postgres).await?;
         postgres.execute(loss).await?;
         obey_doctor(&postgres, &url).await?;
-        let follower = Follower::open(&url, Catalog::default()).await?;
+        let follower = Follower::open_after_lost_publication(&url).await?;
         let mut joined = Vec::new();
         for table in ["tasks", "events", "former", "salaries"] {
             joined.extend(follower.opened.session.join(name(table)).await.is_ok().then_some(table));
