@@ -24,7 +24,8 @@ The same work closed the two leaks that were listed without a proof, of [the clo
 | Deferred notes, the shared inflater and an aggregate's inputs | `8d76fd8a`, `d212ae92` | No fault. |
 | Absences, listings, SCRAM and the store's gathering | `ac4b8c5b` to `e32d6dc9` | No fault. A shape that leaps keeps what was missed in its feed, but every later step drops that. |
 | The number of workers, and Kestrel's handles and balancer | `1eb2ae8e`, `844ab2b3` | No fault. |
-| The last check's fixes | | Those for a withdrawn shape and an ended epoch were read, and the script of handovers ran over the first. Of the other three, only the journal's entries were read. |
+| The allocator of a single process | `66a5c51a` | It changes no answer. |
+| The last check's five fixes | | No fault. All were read, and only that for a withdrawn shape was also tried, by the script of handovers. |
 
 ## Tests that were changed
 
@@ -34,7 +35,7 @@ The same work closed the two leaks that were listed without a proof, of [the clo
 | Shedding by lag | `a_node_that_is_a_second_late_refuses_nobody` has the lost case again, on a paused clock. All of 300 first syncs must be answered while the node is 1 to 2 s late. |
 | The upgrade tests, in `daee2695` | Their limits and assertions are the same. They no longer start serve nodes beside the stores, and one first page may be asked for again. |
 | Scans, in `83b8e819` | As strict. Its pattern matches the statement of a read. |
-| A lost publication, in `withheld.rs` | As strict. It opens sessions until one reaches the present, as ingest does. |
+| A lost publication, in `efcf9080` | As strict. It opens sessions until one reaches the present, as ingest does. |
 | Lenses against the engine, in `e32d6dc9` | The old run keeps its seeds, and a second has absences. |
 | The order of takeovers, in `daae0b48` | Stricter. |
 | The wrong clock's tests, which this reader changed | They now ask again after a 503. The expected failure had one skew of 30 s, and its replacement has an hour in each direction. |
