@@ -64,7 +64,7 @@ pub struct Config {
     /// The most workers that the node may have.
     pub workers: usize,
     /// Another worker is started once `n` have on average `n` times this many subscriptions, or all have long been busy
-    /// for half of their time. Narrowed queries count for a tenth each, with those that it stands by for.
+    /// for half of their time. Narrowed queries count for a third each, with those that it stands by for.
     pub worker_queries: usize,
     /// How many queries of each [need](crate::arrivals::Need) a worker may be taking on at once. Tests lower it, to have clients wait.
     pub arriving_queries: usize,

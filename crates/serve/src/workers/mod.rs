@@ -37,8 +37,8 @@ use crate::{absences, driver};
 
 /// A worker's share of busy time is an average over about this many ticks.
 const TICKS_AVERAGED: f64 = 10.0;
-/// So many narrowed queries are about as much work as one subscription.
-const NARROWED_PER_SUBSCRIPTION: usize = 10;
+/// So many narrowed queries need as much of a worker as one subscription, with the time to take them over from a lost node.
+const NARROWED_PER_SUBSCRIPTION: usize = 3;
 /// Idle subscriptions are found within about this long after they have lingered.
 const SWEEP: Duration = Duration::from_secs(20);
 /// After so long, a worker that had no room for a view may try again.
