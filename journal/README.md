@@ -230,6 +230,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Late seconds](late-seconds.md): the latency gate was missed for a TCP window that never closed and for too many threads, and not for the disk.
 - [What is still late](what-is-still-late.md): why each known issue of lateness remains, and which promises each keeps broken.
 - [Faster tests](faster-tests.md): what each part of CI costs, and one weighted pool in place of a chain.
+- [Flaky tests](flaky-tests.md): what failed by chance, how often and why, and the memory of a million rows.
 - [Overload at `4bf6f264`](overload-at-4bf6f264.md): six ways in which restarts, outages and too much load made clients late, with no wrong answer.
 - [A reading of the engine's fixes since `4bf6f264`](engine-fixes-reading.md): what held on the real programs, the leaks that remained, and tests that a new 409 had made vacuous.
 - [Field reports at `4bf6f264`](field-reports-at-4bf6f264.md): faults that other engines' users have reported, and a support desk's queries, tried on this one.
