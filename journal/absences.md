@@ -66,7 +66,7 @@ Each share is from a profile before the change. None was timed alone, since each
 
 | change | share |
 |---|---|
-| **[The password is salted once](../crates/postgres/src/client/scram.rs).** Each new token has the primary confirmed on a new connection, and `postgres_protocol` has no way to keep SCRAM's salted password. | 11% of a first screen |
+| **The password is salted once** (`ac4b8c5b`). Each new token has the primary confirmed on a new connection, and `postgres_protocol` has no way to keep SCRAM's salted password. **It was reverted,** because it took a SCRAM exchange of our own, and authentication belongs in a library. Keeping the confirming connection open was not tried. | 11% of a first screen |
 | **A lens lingers after a first sync over HTTP.** The client's channel planned each query again, and read its window and its related keys again. | 3% of a first screen through the client |
 | **A screen's queries share the listing of their scope's groups.** | 15% of a grant over many inboxes, and 5% of a late node in Kestrel |
 | **A quiet store gathers batches for 48 ms,** unless a read waits. It applied nearly every commit by itself. | 10% of a delivery |

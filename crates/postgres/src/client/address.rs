@@ -3,7 +3,6 @@
 use std::fmt;
 
 use super::parameters::{self, AllowedMethods, decode};
-use super::scram::SaltedPassword;
 use super::tls::Tls;
 use crate::error::{Error, Result};
 
@@ -14,7 +13,6 @@ pub struct Address {
     pub port: u16,
     pub user: String,
     pub password: String,
-    pub salted_password: SaltedPassword,
     pub database: String,
     pub options: Option<String>,
     pub tls: Option<Tls>,
@@ -61,7 +59,6 @@ impl Address {
                 host: if host.is_empty() { "localhost" } else { host }.into(),
                 port: if port.is_empty() { 5432 } else { port.parse().map_err(|_| malformed())? },
                 password: setting("password", url.password, "PGPASSWORD").unwrap_or_default(),
-                salted_password: SaltedPassword::default(),
                 database: setting("dbname", url.database, "PGDATABASE").unwrap_or(user.clone()),
                 user: user.clone(),
                 options: setting("options", "", "PGOPTIONS"),

@@ -10,7 +10,6 @@ mod dial;
 mod paced;
 mod parameters;
 mod reader;
-mod scram;
 pub mod settings;
 mod startup;
 mod tls;

@@ -7,7 +7,6 @@ use postgres_protocol::message::frontend;
 use tokio::net::{UnixStream, lookup_host};
 
 use super::paced::Paced;
-use super::scram::Exchange;
 use super::tls::Peer;
 use super::{Address, Connection, Reader, Socket, answered, settings};
 use crate::error::{Error, Result, code};
@@ -66,7 +65,10 @@ impl Connection {
         let (method, data) = self.challenge().await?;
         address.allowed_methods.check(method)?;
         match (method, peer.binding.filter(|_| address.bind_channel)) {
-            (10, Some(binding)) => self.scram(address, Some(binding)).await?,
+            (10, Some(binding)) => {
+                let binding = sasl::ChannelBinding::tls_server_end_point(binding);
+                self.scram(sasl::SCRAM_SHA_256_PLUS, password, binding).await?;
+            }
             _ if address.bind_channel => {
                 return Err(Error::Misconfigured("channel_binding=require needs TLS and SCRAM".into()));
             }
@@ -77,7 +79,7 @@ impl Connection {
                 let hash = md5_hash(address.user.as_bytes(), password, Reader(&data).array()?);
                 frontend::password_message(hash.as_bytes(), &mut self.output)?;
             }
-            (10, _) => self.scram(address, None).await?,
+            (10, _) => self.scram(sasl::SCRAM_SHA_256, password, sasl::ChannelBinding::unsupported()).await?,
             _ => return Err(Error::Misconfigured("use scram-sha-256 for this role in pg_hba.conf".into())),
         }
         match self.challenge().await? {
@@ -86,14 +88,12 @@ impl Connection {
         }
     }
 
-    async fn scram(&mut self, address: &Address, binding: Option<Vec<u8>>) -> Result<()> {
-        let mechanism = if binding.is_some() { sasl::SCRAM_SHA_256_PLUS } else { sasl::SCRAM_SHA_256 };
-        let exchange = Exchange::begin(binding);
-        frontend::sasl_initial_response(mechanism, exchange.first_message().as_bytes(), &mut self.output)?;
-        let (answer, expected) =
-            exchange.answer(&self.challenge().await?.1, &address.password, &address.salted_password)?;
-        frontend::sasl_response(answer.as_bytes(), &mut self.output)?;
-        expected.verify(&self.challenge().await?.1)
+    async fn scram(&mut self, mechanism: &str, password: &[u8], binding: sasl::ChannelBinding) -> Result<()> {
+        let mut scram = sasl::ScramSha256::new(password, binding);
+        frontend::sasl_initial_response(mechanism, scram.message(), &mut self.output)?;
+        scram.update(&self.challenge().await?.1)?;
+        frontend::sasl_response(scram.message(), &mut self.output)?;
+        Ok(scram.finish(&self.challenge().await?.1)?)
     }
 
     async fn challenge(&mut self) -> Result<(u32, Vec<u8>)> {
