@@ -77,6 +77,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Workers on threads](workers-on-threads.md): the writer reads and routes each move once, and the workers decide side by side.
 - [Workers that are whole engines](whole-workers.md): one log and one set of limits for several engines, which never wait for each other, and where that does not scale.
 - [What following the log costs](following-the-log.md): keys are made once for the node, and a takeover needs workers in proportion to the users.
+- [How many workers](how-many-workers.md): too many cost cores and too few lose a takeover, so they grow with the square root of the queries.
 - [One message on a link for each batch](one-message-for-a-batch.md): commits that concern nobody are a twentieth of a serve node, and a worker's cost is work that the others repeat.
 - [A serve node under steady load](steady-load.md): a flat profile, two builds in one run, and resumes that made a long run late.
 - [Operators](operators.md): plain rows and windows behind one type, and events with a relation, a weight and several encodings.

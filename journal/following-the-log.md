@@ -60,7 +60,7 @@ We had expected sifting to be nearly all of it. What is left is mostly real work
 | At `3,000 n³` queries (`21e8bfca`) | A quarter passed every gate. At half a node had 6, each was 50% busy, and the survivor of a kill was 22 s late. |
 | At `4,000 n²` subscriptions, with ten narrowed queries as one (`6d6cd777`) | It gives a node of plain subscriptions enough. It was replaced before it was run. |
 | From the third on, another when each has 12,000 of those (`61ab7fb1`) | At half the survivor was 16 s late, while nearly 3 of the engine's 16 cores were idle. |
-| **Another when they have 12,000 on average** (`a5608a83`) | Chosen. |
+| **Another when they have 12,000 on average** (`a5608a83`) | Chosen then, and [since replaced](how-many-workers.md). |
 
 **Any root was the wrong guess.** It weighs a storm against a worker's cost, but a takeover needs spare time in proportion to the users, and Kestrel places them before there is any load to measure.
 

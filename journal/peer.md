@@ -146,3 +146,23 @@ and then assignees and taggings. Zero has copied them all beforehand. This is th
 | sharedview, 998 | 4, 19, 45 | 609 | 1.5 | 1.3 |
 | 1,987 | 5, 30, 119 | 706 | 1.7 | 1.5 |
 | 3,774 of 4,000 | 25, 117, 165 | 830 | 2.0 | 1.8 |
+
+## The new path, beside Zero 1.14.0
+
+These are three runs of each engine in turn, at `d2add770`, on a 32-core VM that ran nothing else. The query is the screen, for 5,000 users. Every answer was right. During our third run the machine's cores waited 63 s for the host, and under 1 s in the others.
+
+| | sharedview | Zero |
+|---|--:|--:|
+| all clients synced, s | 4.2, 4.5, 4.7 | 36, 29, 33 |
+| first rows of a team's first user: median, ms | 18, 20, 21 | 57, 43, 54 |
+| of its others | 8, 10, 10 | 54, 45, 56 |
+| the most commits a second with a p99 under 2 s | 2,000 | 2, 8, 8 |
+| p99 at that rate, ms | 20, 20, 245 | 741, 1,253, 1,262 |
+| cores at that rate | 1.6, 1.6, 1.9 | 5.4, 7.3, 7.3 |
+| MiB at that rate | 648, 602, 615 | 12,319, 13,880, 14,314 |
+| p99 at the next rate, of 5,000 for ours and twice as many for Zero, s | 2.6, 2.3, 4.8 | 2.4, 2.6, 2.4 |
+| a storm, s | 3.4 and 2.6; 3.2 and 2.7; 4.1 and 3.5 | 41, 37, 39 |
+
+**The storm is slower than with the earlier engine,** whose one run on six busy cores took 2.1 s and then 0.6 s, and which kept a p99 of 117 ms at 3,774 commits a second. At 5,000 a second the server used 2.4 of its 8 cores. It had [two workers](how-many-workers.md#what-is-left), and a profile of them was flat: in a storm, related rows were 35%, the windows 11%, their watches 9% and encoding 13%. We did not run it with more workers.
+
+The earlier engine's run also had 13 and 27 ms to first rows, against Zero's 39 and 38, and 5.2 s against 57 s for all clients to sync. It used 1.7 cores and 706 MiB at 2,000 commits a second, with a p99 of 30 ms.
