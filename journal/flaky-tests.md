@@ -18,6 +18,8 @@ All runs were on 32 cores that builds shared, at a load average of 25 to 300. Th
 | `scans_come_in_parts_and_leave_room_for_moves` | 2 of 68 | It ended every connection whose statement had `UNION ALL`. Two of the monitor's statements have that, and the loss of the monitor ends the session. | The test. It ends only connections that have read rows. | 0 of 80 |
 | `a_lost_schema_or_publication_changes_nothing_about_what_is_synced` | 4 of 102 | On Postgres 15 the walsender fails at a change from when the publication did not exist. If that came just after the session had opened, every join failed. | The test. It opens the next session, as ingest does. | 0 of 80 |
 | `a_million_rows_pass_in_bounded_memory_and_nobody_sees_half` | 2 of 11 | The process peaked at 352 to 415 MiB, where the manual promises 400. | The engine: see below. | 0 of 8, at 284 to 320 MiB |
+| The demo's search while offline | once in CI, and 1 of 53 alone | React emptied the field of a new task late, after the next title had been typed. | [The demo](bugs/demo-erases-what-is-typed-after-enter.md). It empties the field at once. | 0 of 60 |
+| The demo's scroll to the last card that is done | 10 of 15, with a new card every 150 ms; never in the whole test | Playwright found the card and scrolled to it in two steps. A colleague's move could push it out of the window between them. | The test. It does both in one step, and expects the same cards. | 0 of 15, at the same rate |
 
 **We cannot tell which of the first two failed in CI.** The test takes a minute because two of its steps wait for idle clients' heartbeats. If the writer loses the deadlock, its error shows only when the judging begins, at about 58 s. The false report of lost rows comes 18 s after the release has been built. A script with the same statements deadlocked once in 1,200 updates, and never with the lock. Most runs above had heartbeats of 2 s, to repeat the rest more often.
 

@@ -329,6 +329,7 @@ Each is fixed unless its file says otherwise. Many were caused by the first fix.
 - [An on-demand join by a Date lacked partners](date-join-misses-microseconds.md)
 - [A deferred trigger missed the local settings of a handler's transaction](deferred-trigger-misses-a-local-setting.md)
 - [A column of the demo ended at 1,000 cards](demo-column-ends-at-a-thousand-cards.md)
+- [The demo erased what was typed straight after Enter](demo-erases-what-is-typed-after-enter.md)
 - [The demo hid the failures of its API](demo-hides-failures-of-its-api.md)
 - [The demo lost an edited title](demo-loses-an-edited-title.md)
 - [Drops in the demo did nothing once a gap was used up](demo-runs-out-of-ranks.md)

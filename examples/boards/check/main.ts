@@ -79,7 +79,8 @@ for (const [direction, screens] of [[1, 45], [-1, 20]] as const) {
   assert.deepEqual(tops, tops.toSorted((a, b) => direction * (b - a)), "the list jumped back")
   if (direction > 0) assert(await keepsItsPlaceAtTheTop(ada), "the list skipped the tasks that it had just loaded")
 }
-await card(ada, "done", "").last().scrollIntoViewIfNeeded()
+// A colleague may push the last card out of the window at any moment, so it is found and scrolled to in one step.
+await ada.locator("#done ol").evaluate((list) => list.lastElementChild?.scrollIntoView({ block: "nearest" }))
 await card(ada, "done", "").nth(99).waitFor({ state: "attached" })
 
 // Ada works on a new task while she is offline, and reloads. Ben has joined her team, and gets it all when she is back.

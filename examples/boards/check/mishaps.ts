@@ -53,6 +53,20 @@ export const MISHAPS: Record<string, Mishap> = {
     assert.equal(await titleOf(database, "typed"), "Mine, and more")
   },
 
+  async "what is typed straight after Enter stays in the field"(page, open) {
+    await open()
+    await loaded(page)
+    const field = page.getByPlaceholder("Add a task")
+    await field.fill("Buy paint")
+    await field.evaluate((input: HTMLInputElement) => {
+      input.form?.requestSubmit()
+      input.value += "Buy brushes"
+    })
+    await card(page, "todo", "Buy paint").waitFor()
+    await says(page, "live")
+    assert.equal(await field.inputValue(), "Buy brushes")
+  },
+
   async "a sign-in or a write that fails is shown, and is tried again"(page, open) {
     let failing: string | undefined = "/sign-in"
     await page.route(/sign-in|write$/, (route) =>

@@ -1,19 +1,21 @@
 import type { RowOf } from "@sharedview/client"
 import { useQuery } from "@sharedview/client/react"
-import { useEffect, useEffectEvent, useState } from "react"
+import { type SubmitEvent, useEffect, useEffectEvent, useState } from "react"
 
 export function Avatar({ user }: { user: RowOf<"users"> | null }) {
   return user && <abbr title={user.name} style={{ background: user.color }}>{user.name[0]}</abbr>
 }
 
-/** A text field that is submitted with Enter. */
+/** A text field that is submitted with Enter. React would empty a form with an `action` only later, and erase what was typed meanwhile. */
 export function Field({ label, onEnter }: { label: string; onEnter(text: string): void }) {
-  function submit(form: FormData) {
-    const text = `${form.get("text")}`.trim()
+  function submit(event: SubmitEvent<HTMLFormElement>) {
+    event.preventDefault()
+    const text = `${new FormData(event.currentTarget).get("text")}`.trim()
     if (text) onEnter(text)
+    event.currentTarget.reset()
   }
   return (
-    <form action={submit}>
+    <form onSubmit={submit}>
       <input name="text" placeholder={label} autoComplete="off" required />
     </form>
   )

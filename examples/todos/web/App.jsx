@@ -5,8 +5,13 @@ import { client, session, setSession, signIn, writes } from "./sync.js"
 
 /** A text field that is submitted with Enter. */
 function Field({ label, onEnter }) {
+  function submit(event) {
+    event.preventDefault()
+    onEnter(new FormData(event.target).get("text"))
+    event.target.reset()
+  }
   return (
-    <form action={(form) => void onEnter(form.get("text"))}>
+    <form onSubmit={submit}>
       <input name="text" placeholder={label} required />
     </form>
   )
