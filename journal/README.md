@@ -195,6 +195,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [The documents, tried by an outsider](documents.md): every command worked, but steps were missing between pages, and five claims were too strong.
 - [The 250 promises of `e2cbe868`](promises-at-e2cbe868.md), and [three searches for bugs](searches-of-e2cbe868.md) in that build, with their leads. [Three more](searches-of-37179653.md) went at its first fixes, and then [three](searches-of-ccd6d130.md) and [three](searches-of-a105ae6d.md) at the later ones. [The last check](promises-at-4a650dc1.md) has a verdict on each promise, and [these runs](bugs/costs-since-e2cbe868.md) what the fixes cost.
 - [The promises at `40393311`](promises-at-40393311.md): the first check of the new path from outside, and the three bugs that reading it found.
+- [The promises at `c6439185`](promises-at-c6439185.md): the last check of the frozen build, a stalled event stream, and which verdicts were tried.
 - [A second reading since `18539c38`](second-reading-since-18539c38.md): a lost page, a poll that outlasted its token, and who read what.
 - [The record again, at `6df271de`](promises-at-6df271de.md): the same check after a day of changes for speed.
 - [The promises](promises.md): a frozen list of 114, with the verdict of an independent check on each build.
