@@ -2,7 +2,7 @@
 
 This is the last check of the frozen build. A model that wrote none of its code made it, on an optimised build, with the machine's load between 20 and 125.
 
-**No client had a wrong state or another's row, and no write was lost.** One bug was found: [an event stream behind an edge can stall](bugs/event-stream-is-handed-over-for-ever.md) after every serve node has been lost.
+**No client had a wrong state or another's row, and no write was lost.** One bug was found: [an event stream behind an edge can stall](bugs/event-stream-is-handed-over-for-ever.md) after every serve node has been lost. It was fixed afterwards, and the counts below are from before that.
 
 | build | held when tried | held earlier, and not tried again | at most | broken | not judged |
 |---|--:|--:|--:|--:|--:|

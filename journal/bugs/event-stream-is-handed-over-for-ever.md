@@ -1,4 +1,4 @@
-# An event stream behind an edge is handed over for ever
+# An event stream behind an edge was handed over for ever (fixed)
 
 [The last check](../promises-at-c6439185.md) found this. `18539c38` has it too, and the release does not.
 
@@ -10,12 +10,12 @@ Every serve node was lost for some seconds. Meanwhile Postgres restarted, or the
 
 Either fault gives a stream a new handle, which cannot be sent in the middle of a response. So each worker refused to go on, with a 503 after 2 s. The edge tries five more times, and then ends the response. But each retry took the stream to its standby, the edge then moved it back to its own node, and every move restored all five retries.
 
-## A fix that was tried
+## Fix
 
-The bug was found after the build had been frozen, so this is not in the build. A move should restore the retries only if a node was lost, or the request has been answered since. That takes a few lines in [`exchange.rs`](../../crates/http/src/electric/exchange.rs).
+A move restores the retries only if a node was lost, or the request has been answered since.
 
-With it, all 20 streams ended about 20 s after each of the two faults, and their clients resumed. A worker could end them at once, if it could tell a handle that is gone for good from one that it has yet to reach.
+The streams now end after about 20 s, and their clients resume with no refetch. A worker could end them at once, if it could tell a handle that is gone for good from one that it has yet to reach. That is not built.
 
-## How to see it
+## Test
 
-Cut an edge from both its serve nodes, begin an incarnation, commit a change, and restore the links. No event stream gets that change or ends within 45 s.
+`an_event_stream_ends_if_the_database_has_restarted_while_it_had_no_node`, in [`outages.rs`](../../crates/serve/tests/serve/edges/outages.rs), fails without the fix. On the real programs, all 20 streams came back after each of the two faults.

@@ -40,8 +40,9 @@ pub struct Exchange {
     is_events: bool,
     /// Whether the client has been sent the response's head.
     has_begun: bool,
-    /// How often it may still ask again, if a node to which it has been handed is unavailable.
-    retries: u8,
+    /// How often it may still ask again, if a node to which it has been handed is unavailable. It is set from a handover
+    /// until the next answer.
+    retries: Option<u8>,
 }
 
 impl Exchange {
@@ -70,7 +71,7 @@ impl Exchange {
             has_drained: false,
             is_events,
             has_begun: false,
-            retries: 0,
+            retries: None,
         })
     }
 
@@ -198,16 +199,17 @@ impl Exchange {
                     self.call.standby().into_iter().for_each(|standby| standby.send(keep()));
                 }
                 (Heard::Leave { is_lost }, _) if self.can_go_on() => {
-                    self.retries = RETRIES;
+                    // A retry takes it off its own node, so the move back must not earn it more.
+                    self.retries = self.retries.filter(|_| !is_lost).or(Some(RETRIES));
                     Box::pin(self.call.hand_over()).await?;
                     if is_lost { self.call.offer(1, true) } else { self.ask_again()? }
                 }
                 (Heard::Ready, _) if is_due => self.ask_again()?,
-                (Heard::Head(head), _)
-                    if head.status == StatusCode::SERVICE_UNAVAILABLE && self.retries > 0 =>
-                {
-                    self.retries -= 1;
-                    Box::pin(sleep(LONGEST_PAUSE / (1 << self.retries))).await;
+                (Heard::Head(head), _) => {
+                    self.retries = self.retries.and_then(|left| left.checked_sub(1));
+                    self.retries.take_if(|_| head.status != StatusCode::SERVICE_UNAVAILABLE);
+                    let Some(left) = self.retries else { return Ok(Heard::Head(head)) };
+                    Box::pin(sleep(LONGEST_PAUSE / (1 << left))).await;
                     Box::pin(self.call.hand_over()).await?;
                     self.ask_again()?;
                 }

@@ -102,3 +102,19 @@ async fn nor_does_it_close_one_whose_new_query_has_waited_for_it() {
         assert_eq!(counts, [1, 1, 0, 0], "{:?}", screen.frames.lock());
     }
 }
+
+/// No node can go on with such a stream, since its client must be given another handle.
+#[tokio::test(start_paused = true)]
+async fn an_event_stream_ends_if_the_database_has_restarted_while_it_had_no_node() {
+    let rig = Rig::new().await;
+    let mut clients = rig.clients(USERS, &[Protocol::Events, Protocol::GzippedEvents]).await;
+    pass_time(&rig.world, 2).await;
+    rig.set([Wire::Cut; 2]);
+    sleep(MOMENT).await;
+    rig.world.0.lock().begin_incarnation(Incarnation(1));
+    rig.world.commit([put(TASKS, 1, 1, 0)]);
+    pass_time(&rig.world, 1).await;
+    rig.set([Wire::Open; 2]);
+    pass_time(&rig.world, 45).await;
+    clients.iter_mut().for_each(|client| assert_eq!(client.take(), [Interrupted, Task(1)]));
+}
