@@ -184,6 +184,7 @@ These describe whole parts at more length than the manual has room for, as they 
 - [Where the time goes at `c11c7339`](time-at-c11c7339.md): the same table for the new path. A quarter of screens fits, and the full size does not.
 - [The runs after the joining](joined-runs.md): what each landing gained, what became dearer, and the changes to Kestrel.
 - [Where the time goes at `7badca7b`](time-at-7badca7b.md): a third of screens passes, the full size collapses, and twelve runs beside the release.
+- [Where the time goes at `1a88be36`](time-at-1a88be36.md): a third of screens passes one run in three, and a tenth takes under half of the release's cores.
 - [Whole-program optimisation](whole-program.md): it gains about 6%, and only the files of a release pay for its build.
 - [Kestrel's runs before the baseline](earlier-runs.md): the results of earlier builds, under the earlier generator.
 - [Levelling off](levelling-off.md): two runs of half an hour, in which cores, memory and disk stop growing, and what became of their p99.

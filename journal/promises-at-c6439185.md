@@ -47,6 +47,8 @@ The checker is that of [the first check](promises-at-40393311.md#the-record), wi
 
 The 409 of 9702 was for an offset from 0.1 s before a column of its filter changed type. The two tight profiles were left out, since they lack memory on every recent build.
 
+After the stall had been fixed, seeds 9701, 9707, 9708, 9709 and 9713 ran again on `1a88be36`, with 52 faults and no flag. A second model read that fix.
+
 The script of handovers passed four runs, two with long polls and one with swapped tokens. Those of permissions and spellings compared 143,000 results, and all were right. Of the 163 older scripts, 160 pass, and the same three fail for known issues.
 
 Four of the 34 checks of the documents failed. Three expect an earlier release's answers. The fourth counted three reads of Postgres for one move, and did so again in one of two further runs. A copy that first waits for 2 s passed eight times, and four times saw two reads before the move. That fits the store's reading ahead of a small table.
