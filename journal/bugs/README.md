@@ -4,6 +4,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 
 # The bugs of `4bf6f264`
 
+- [Kept queries missed their checks](kept-queries-miss-their-checks.md)
 - [An event stream behind an edge was handed over for ever](event-stream-is-handed-over-for-ever.md)
 - [A poll that waited behind an edge got rows from after its token's end](poll-outlasts-its-token-behind-an-edge.md)
 - [An aggregate that hot rows outran could lose a page](outrun-aggregate-loses-a-page.md)

@@ -12,7 +12,7 @@ import { createWrites, type Tables } from "../src/writes.js"
 import { Browser, scriptWith, type Tab } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
 import { MemoryRecords } from "./model/records.js"
-import { story } from "./model/story.js"
+import { knownStory, story } from "./model/story.js"
 import { tokenOf, World } from "./model/world.js"
 
 const seeds = Array.from({ length: Number(process.env.SEEDS ?? 12) }, (_, at) => Number(process.env.SEED ?? 0) + at)
@@ -348,4 +348,89 @@ test("LIKE and ILIKE are tested on the device, unless the case of a letter beyon
   ] as const) {
     assert.equal(filterOf(`title ${operator} $1`, [pattern])({ title }, columns), truth, `${title} ${pattern}`)
   }
+})
+
+const revokeRow2 = (world: World) =>
+  world.database.commit(({ a }) => a.rows.set("2", { id: "2", owner: "ben", n: "2", note: null }))
+
+phoneStory("short visits get round to checking every kept query", async (phone, world) => {
+  await phone.start()
+  await phone.visit("mine", ...Array.from({ length: 30 }, (_, at) => `others:0:${40 - at}`))
+  world.client.pause()
+  revokeRow2(world)
+  for (let visit = 0; visit < 20; visit++) {
+    await world.clock.pass(600_000)
+    world.client.resume()
+    for (let time = 0; time < 5000; time += 200) await world.run(200)
+    world.client.pause()
+  }
+  assert.equal(await phone.shows(), "cached 1,3,4")
+})
+
+function tabTest(name: string, tell: (tab: Tab, world: World, browser: Browser) => Promise<void>) {
+  test(name, async () => {
+    const script = await scriptWith()
+    const world = new World(1)
+    const browser = new Browser(world, script)
+    try {
+      world.start()
+      new Phone(world)
+      const tab = browser.open("ada")
+      tab.script.createCache(tab.client)
+      tab.query("others")
+      await tell(tab, world, browser)
+    } finally {
+      for (const tab of browser.tabs) tab.crash()
+      world.clock.restore()
+    }
+  })
+}
+
+for (const [sleeps, shown] of [
+  [true, "cached 1,3,4"],
+  [false, "cached 1,2,3,4"],
+] as const) {
+  tabTest(`five minutes ${sleeps ? "asleep make a" : "awake and idle make no"} check due`, async (tab, world) => {
+    const query = tab.query("mine")
+    await world.run(2000)
+    tab.close(query)
+    await world.run(5000)
+    tab.isFrozen = sleeps
+    if (sleeps) await world.clock.pass(300_000)
+    else for (let second = 0; second < 300; second++) await world.run(1000)
+    for (const link of [...world.engine.links]) link.cut()
+    revokeRow2(world)
+    tab.wake()
+    for (let step = 0; step < 100; step++) await world.run(200)
+    const local = tab.client.query("mine", { local: true })
+    await world.clock.pass(400)
+    assert.equal(textOf(local), shown)
+  })
+}
+
+tabTest("a query that is being checked is not kept for the next user", async (tab, world, browser) => {
+  const query = tab.client.query("mine", { where: "note = $1", values: ["secret"] })
+  await world.run(2000)
+  query.close()
+  await world.run(1000)
+  tab.client.pause()
+  await world.clock.pass(5000)
+  tab.client.resume()
+  const isCheck = (url: URL) => url.search.includes("secret")
+  while (!world.engine.requests.some(({ url }) => isCheck(url))) await world.run(40, isCheck)
+  await tab.signIn("ben")
+  await world.run(10_000)
+  assert.deepEqual(keptIn(browser.records), [])
+})
+
+knownStory("a user who is refused everything keeps no closed query", /the rows are still kept/, async (world) => {
+  const phone = new Phone(world)
+  await phone.start()
+  await phone.visit("mine")
+  world.engine.authorize = () => undefined
+  await phone.start()
+  await world.run(120_000)
+  await phone.start()
+  world.client.pause()
+  assert.notEqual(await phone.shows(), "cached 1,2,3,4", "the rows are still kept")
 })

@@ -22,6 +22,8 @@ const ENGINE_TIME = 300
 const STORE_TIME = 2000
 /** An absence this long makes a check of every kept query due. A shorter one, as when a node is lost, must add no load. */
 const ABSENCE = 3000
+/** A live client hears from the engine far more often, so after this long with no news the device has been asleep. */
+const SLEEP = 60_000
 /** They are also checked this often while the client stays live, and a check that has failed is repeated this often. */
 const [CHECK_INTERVAL, RETRY_INTERVAL] = [3_600_000, 60_000]
 /** Checks are made one at a time, with a pause of at least this, and of four times as long as the last one took. */
@@ -48,6 +50,7 @@ export class CachedQueries implements QueryCache {
   /** The queries that were last checked before this time are due. */
   #dueBefore = 0
   #awaySince? = -Infinity
+  #publishedAt = -Infinity
   readonly #attempts = new WeakMap<KeptQuery, number>()
   /** The query that is open only to be checked. */
   #checked?: KeptQuery
@@ -73,7 +76,9 @@ export class CachedQueries implements QueryCache {
       !saved ||
       !kept?.session.isWriting ||
       !this.parts.ownership.vouchesFor(key, state.resume) ||
-      key.includes(encode(PIN))
+      key.includes(encode(PIN)) ||
+      // The user has changed during its check, and its values are the former user's.
+      (this.#checked?.key === key && !kept.get(key))
     )
       return
     const changes = new Map(
@@ -139,6 +144,8 @@ export class CachedQueries implements QueryCache {
       if (core.status(query.key) !== "loading" && query !== this.#checked) kept!.drop(query)
     }
     if (this.#wants.size === 0) this.#held = undefined
+    if (Math.abs(Date.now() - this.#publishedAt) > SLEEP) this.#awaySince = -Infinity
+    this.#publishedAt = Date.now()
     if (!this.#isLive) {
       if (network.reachability.isPaused) this.#awaySince = -Infinity
       this.#awaySince ??= Date.now()
@@ -219,12 +226,14 @@ export class CachedQueries implements QueryCache {
       (query.checkedAt < this.#dueBefore || since(query.checkedAt) > CHECK_INTERVAL) &&
       since(this.#attempts.get(query)) > RETRY_INTERVAL &&
       !this.parts.core.queries.has(query.key)
+    const triedAt = (query: KeptQuery) => Math.max(query.checkedAt, this.#attempts.get(query) ?? 0)
     const mayGoOn = () => kept === this.#present() && kept.session.isWriting && this.#isLive
     kept.trim()
     this.#isChecking = true
     for (let pause = CHECK_PAUSE; kept.all.some(isDue);) {
       await sleep(pause, this.#closed.signal)
-      const due = kept.all.find(isDue)
+      // The longest overdue goes first, or short visits would never get to it.
+      const [due] = kept.all.filter(isDue).sort((a, b) => triedAt(a) - triedAt(b))
       if (!due || !mayGoOn()) break
       const [began, ended] = [Date.now(), new AbortController()]
       this.#attempts.set(due, began)
