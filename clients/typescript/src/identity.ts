@@ -4,7 +4,7 @@ import { parseJson } from "./json.js"
 
 type Text = string | null | undefined
 
-/** Sign-in services change these claims whenever they renew a token. */
+/** Sign-in services change these claims whenever they renew a token. Rows, tabs and writes all go by this list. */
 const PER_TOKEN = /^(exp|iat|nbf|(origin_)?jti|nonce|(at|c|s)_hash|aio|rh|uti|fva)$/
 /** They change these when the same user signs in again. */
 const PER_SESSION = /^(auth_time|sid|session_(id|state))$/
@@ -33,8 +33,33 @@ export function userOf(token: Text): string {
 /** Without one, other claims may mean another user. */
 export const hasSubject = (token: Text): boolean => claimsOf(token)?.sub != null
 
-/** All that rows can depend on, since a shape may filter by any claim. It is the same for a token that was only renewed. */
-export const rightsOf = (token: Text): string => JSON.stringify({ ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 })
+/** The `sub` as text. Claims are read as bytes, since most are only compared. Those that JSON had escaped are text already. */
+export function subjectIn(claims: { sub?: unknown } | undefined): string | undefined {
+  const bytes = claims?.sub?.toString()
+  try {
+    return bytes && decodeURIComponent(bytes.replace(/[%\x80-\xff]/g, (it) => `%${it.charCodeAt(0).toString(16)}`))
+  } catch {
+    return bytes
+  }
+}
+
+/** Whether a `user`, as JSON, is the subject or has it as a part, as `"ada/acme"` has. A number in it may be an organization's. */
+export function names(user: string, subject = ""): boolean {
+  const text = `${JSON.parse(user)}`
+  const inParts = (it: string) => `/${it}/`.replace(/[\s:,|]/g, "/")
+  return text === subject || (/\D/.test(subject) && inParts(text).includes(inParts(subject)))
+}
+
+/**
+ * All that rows can depend on, since a shape may filter by any claim. It is the same for a token that was only renewed.
+ * Stores have rows under this name, so it always has four of the renewed claims.
+ */
+export function rightsOf(token: Text): string {
+  const claims = { ...claimsOf(token), exp: 0, iat: 0, nbf: 0, jti: 0 }
+  return JSON.stringify(
+    Object.fromEntries(Object.entries(claims).map(([name, it]) => [name, PER_TOKEN.test(name) ? 0 : it])),
+  )
+}
 
 /** Each claim's JSON, in the order of their paths. Each member of an object is a claim of its own. */
 export type Claims = Readonly<Record<string, string>>

@@ -3,7 +3,7 @@
 //   core.ts, state.ts                  the rules, and the published state, with no I/O
 //   client.ts, query.ts, results.ts    what the app holds
 //   network.ts, token.ts, pages.ts     requests and their credentials
-//   owner.ts, ownership.ts             whose rows they are
+//   owner.ts, ownership.ts             whose rows and writes they are
 //   connection.ts, transports.ts       the channel
 //   reachability.ts                    pauses, and a network that has been away
 //   delta.ts, saver.ts                 what a store is given, and when

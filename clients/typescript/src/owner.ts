@@ -1,11 +1,12 @@
-// Whose rows a client holds, as a reducer: what the app says goes in, and what becomes of the rows comes out.
+// Whose data a client holds, as a reducer: what the app says goes in, and the owner and what becomes of the rows come out.
+// Nothing else decides that. The device's store saves rows under this owner, and each write is stamped with it.
 //
 // Rows go at once if the token or the app's `user` names somebody else. They stay if only the token's other claims change,
 // since most such changes alter no query. Only the engine knows which do, so the rows are then *in doubt*, and go unless it
 // confirms them soon. Every state carries a label, so these rules also hold for rows that come from a store or a server.
 
 import type { Label, ResumeToken } from "./delta.js"
-import { claimsOf, hasSubject, rightsOf } from "./identity.js"
+import { claimsOf, hasSubject, names, rightsOf, subjectIn } from "./identity.js"
 
 /** The account of an app whose `user` says that nobody is signed in, or cannot say. */
 export const NOBODY = "user null"
@@ -15,6 +16,10 @@ export interface Owner extends Label {
   readonly user?: string
   /** The name under which a device's store and other tabs know the rows. There is none until something has said who that is. */
   readonly identity?: string
+  /** The last token, unless the app's `user` has changed since it was asked for, so that it may be the former user's. */
+  readonly token?: string
+  /** Whom the identity belongs to, as tokens name them. If a later token names another, the app's `user` is stale. */
+  readonly holder?: string
 }
 
 /** What the app says now. */
@@ -28,6 +33,8 @@ export interface Sight {
   isPersonal: boolean
   /** It stands for a user whom neither `user` nor a JWT names, so that no other tab and no later visit gets their rows. */
   privateName: string
+  /** Whether somebody else may have signed in since the identity was taken, as the token has failed or has taken long. */
+  isLate: boolean
 }
 
 export interface Verdict {
@@ -53,14 +60,36 @@ export function judge(former: Owner, sight: Sight): Verdict {
   const isDoubted = !isOpaque && known !== undefined && known !== claims
   const identity = identityOf(former, sight)
   const isOnlyClaims = !account && user === former.user && hasSubject(token.text)
+  const change = identity === former.identity ? undefined : isOnlyClaims ? "claims" : "user"
   return {
     former,
-    owner: { account, user: user ?? former.user, claims, identity },
+    owner: {
+      account,
+      user: user ?? former.user,
+      claims,
+      identity,
+      token: isNewAccount ? undefined : user === undefined ? former.token : token.text,
+      holder: change === "user" ? user || undefined : (former.holder ?? holderIn(sight)),
+    },
     hasToken: user !== undefined,
     isNewAccount,
     rows: isOther ? "withdrawn" : isDoubted ? "doubted" : "kept",
-    identity: identity === former.identity ? undefined : isOnlyClaims ? "claims" : "user",
+    identity: change,
   }
+}
+
+/** What the app's `user` has said, as JSON. There is nothing if it has none, or one that cannot answer at once. */
+export const nameIn = (account = ""): string | undefined => /^user (.*)/s.exec(account)?.[1]
+
+/** The first token names the holder. A late one counts only if the app's `user` has its `sub`. */
+function holderIn({ account, user, token, isLate }: Sight): string | undefined {
+  const name = nameIn(account)
+  return user && (!name || !isLate || names(name, subjectIn(claimsOf(token.text)))) ? user : undefined
+}
+
+/** It changes with the person, and not with their organization, unless nothing tells the two apart. */
+export function personOf({ account, user, token }: Owner): string | undefined {
+  return nameIn(account) ? account : !user || hasSubject(token) ? user : rightsOf(token)
 }
 
 function identityOf(former: Owner, { account, token, isPersonal, privateName }: Sight): string | undefined {

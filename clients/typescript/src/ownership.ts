@@ -1,30 +1,48 @@
-// Asks the app who its user is, and carries out the verdicts of owner.ts. The core, the stores, the tabs, the cache and React
-// all go by it.
+// Asks the app who its user is, and carries out the verdicts of owner.ts. The core, the stores, the tabs, the cache, writes and
+// React all go by it.
 
+import type { Core, Event } from "./core.js"
 import type { Delta, Label, QueryKey, ResumeToken } from "./delta.js"
 import { isPersonal } from "./keys.js"
 import { disowns, judge, NOBODY, type Owner, type Verdict, vouchesFor } from "./owner.js"
-import type { ClientParts, Publication } from "./parts.js"
 import type { Timer } from "./timing.js"
+import type { Token } from "./token.js"
 
 /** In milliseconds. How long after a change of claims the rows go, unless the engine has confirmed them. */
 export const CONFIRMING_TIME = 8000
 /** How often a client that has rows asks the app who its user is. */
 const WATCH_INTERVAL = 3000
+/** A token that comes later than this after the app's `user` has answered may be that of somebody who has signed in since. */
+const PROMPT_TIME = 5000
+
+/** What it needs of the client. */
+interface Parts {
+  readonly options: { user?: () => unknown; store?: object }
+  readonly core: Core
+  readonly host: { cache?: { isInUse: boolean } }
+  readonly token: Token
+  readonly network: { isFresh: boolean; isConfirmed: boolean; refreshTickets(): unknown }
+  dispatch(event: Event): void
+  report(error: unknown): void
+}
 
 export class Ownership {
-  readonly #client: Omit<ClientParts, "ownership">
+  /** Each is called when the owner may have changed, once the core has heard. */
+  readonly listeners = new Set<() => void>()
+  readonly #client: Parts
   /** Tells a device's store, which must hear of another user before the core does. */
   readonly #tell: (verdict: Verdict) => void
   #owner: Owner = {}
   #isPersonal = false
+  /** When the identity was taken, the token's `misses` at that time, and whether the page had had another. */
+  #tenure?: { since: number; misses: number; isSwitch: boolean }
   readonly #privateName: string
   /** There is one while the rows are in doubt. A further change does not put it off. */
   #deadline?: Timer
   #watch?: Timer
   #isClosed = false
 
-  constructor(client: Omit<ClientParts, "ownership">, tell: (verdict: Verdict) => void) {
+  constructor(client: Parts, tell: (verdict: Verdict) => void) {
     this.#client = client
     this.#tell = tell
     const { store } = client.options
@@ -64,10 +82,21 @@ export class Ownership {
     const verdict = this.#judge(account, user)
     if (verdict.rows === "withdrawn") this.#endDoubt()
     if (verdict.rows === "doubted") this.#doubt(age)
-    // A token that is on its way may be the former user's.
-    if (verdict.isNewAccount && !verdict.hasToken) token.refresh().catch(() => {})
+    // A token that is on its way, or has just come, may be the former user's.
+    if (verdict.isNewAccount) token.refresh().catch(() => {})
     this.#tell(verdict)
     dispatch({ type: "user", user: user && this.#owner.user, isNewUser: verdict.isNewAccount })
+    for (const listener of this.listeners) listener()
+  }
+
+  /** The store or another tab has rows that were fetched for this identity with this user's token. */
+  witness(user: string) {
+    this.#owner = { ...this.#owner, holder: this.#owner.holder ?? user }
+  }
+
+  /** The app has called `refresh`. It may have its next user's token only by now. */
+  refreshing() {
+    if (this.#tenure?.isSwitch) this.#beginTenure()
   }
 
   /** The app is about to open a query whose rows depend on the user, and has no `user`. */
@@ -103,7 +132,7 @@ export class Ownership {
     if (!token.text && !this.account && [...core.state.results.keys()].some(isPersonal)) this.#doubt(0)
   }
 
-  published({ isCheckpoint }: Publication) {
+  published({ isCheckpoint }: { isCheckpoint: boolean }) {
     const { network, dispatch } = this.#client
     this.watch()
     if (!this.isInDoubt || !isCheckpoint || !network.isConfirmed) return
@@ -119,10 +148,17 @@ export class Ownership {
 
   #judge(account: string | undefined, user?: string): Verdict {
     const { token } = this.#client
-    const sight = { account, user, token, isPersonal: this.#isPersonal, privateName: this.#privateName }
+    const tenure = this.#tenure
+    const isLate = !!tenure && (token.misses > tenure.misses || Date.now() - tenure.since > PROMPT_TIME)
+    const sight = { account, user, token, isPersonal: this.#isPersonal, privateName: this.#privateName, isLate }
     const verdict = judge(this.#owner, sight)
     this.#owner = verdict.owner
+    if (verdict.identity === "user") this.#beginTenure()
     return verdict
+  }
+
+  #beginTenure() {
+    this.#tenure = { since: Date.now(), misses: this.#client.token.misses, isSwitch: !!this.#tenure }
   }
 
   #doubt(age: number) {

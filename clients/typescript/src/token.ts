@@ -1,6 +1,5 @@
 // The user's token: who it names, and when to ask for the next.
 
-import type { ClientOptions } from "./api.js"
 import { checksum } from "./checksum.js"
 import { type Claims, changedClaims, claimsOf, lastingClaims, userOf } from "./identity.js"
 import { sleep, type Timer } from "./timing.js"
@@ -15,6 +14,10 @@ const SHARING_TIME = 5000
 const CHECK_PATIENCE = 10_000
 /** How long a claim must keep its value to be taken for still. It is over a second, since a claim may be a clock. */
 const STILL_TIME = 2000
+
+type Text = string | null | undefined
+/** The client's option `token`. */
+type Source = string | (() => Text | Promise<Text>) | undefined
 
 export interface TokenEvents {
   /** Comes with each answer of the app's, before anything else is done with it. */
@@ -36,7 +39,7 @@ export class Token {
   answers = 0
   /** How often it has failed, or has had no token. */
   misses = 0
-  readonly #source: ClientOptions["token"]
+  readonly #source: Source
   readonly #events: TokenEvents
   /** The channel is sent a token only when it needs one, since over POST each costs a new request. */
   #sent?: string
@@ -59,7 +62,7 @@ export class Token {
   #isSynchronous = false
   readonly #closed = new AbortController()
 
-  constructor(source: ClientOptions["token"], events: TokenEvents) {
+  constructor(source: Source, events: TokenEvents) {
     this.#source = source
     this.#events = events
   }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict"
 import { deviceStore } from "../src/device.js"
 import type { ClientOptions } from "../src/index.js"
+import { createWrites } from "../src/writes.js"
 import { MemoryStore } from "./helpers.js"
 import { PROXY } from "./model/engine.js"
 import { MemoryRecords } from "./model/records.js"
@@ -358,4 +359,32 @@ story("rows go if the organization changes only in the name of an empty claim", 
   name = "rival"
   await world.clock.pass(9000)
   assert.equal(query.status, "loading")
+})
+
+story("a device's rows outlast a reload in an outage, although the token has a new nonce", async (world) => {
+  const records = new MemoryRecords()
+  const start = (nonce: number) =>
+    world.start({ store: deviceStore(records), token: signed({ nonce }) }).query("others")
+  start(1)
+  await world.run()
+  await world.client.close()
+  const query = start(2)
+  await world.clock.pass(9000)
+  assert.equal(query.status, "behind")
+})
+
+story("rows and writes have one owner, so they change users in the same step", async (world) => {
+  let user = "ada"
+  const client = world.start({ user: () => user, token: () => tokenOf(user), store: undefined })
+  const writes = createWrites(client, { send: never, organizationClaims: [], guesses: { nothing() {} } })
+  const query = client.query("others")
+  await world.run()
+  writes.run("nothing")
+  const seen = new Set<string>()
+  const look = () => seen.add(`${/ada/.test(handles(world))} ${writes.pending.length}`)
+  for (const it of [writes, query]) it.subscribe(look)
+  user = "ben"
+  void writes.cancel("no such write")
+  await world.run(8000)
+  assert.deepEqual([...seen], ["false 0"])
 })

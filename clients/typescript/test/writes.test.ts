@@ -94,7 +94,7 @@ const MUTANTS: Record<string, Patch> = {
   "guesses are not made again when rows change": ["pending.ts", "haveRowsChanged && this.#guessed.length > 0", "false"],
   "rows are shown before the saved writes are read": ["floor.ts", "this.isLoading = true", ""],
   "a refusal passes for a confirmation": ["pending.ts", "given == null ?", "true ?"],
-  "all users share their writes": ["author.ts", "utf8(sub?.toString())", "undefined"],
+  "all users share their writes": ["author.ts", "subjectIn({ sub })", "undefined"],
   "any answer lets the next write be applied": ["sender.ts", "it.number < number", "false"],
   "a write that was answered is never sent again": ["sender.ts", "&& this.host.isLive()", "&& false"],
   "the writes of two tabs are not put in order": ["outbox.ts", "a.time !== b.time ?", "false ?"],

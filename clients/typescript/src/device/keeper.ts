@@ -3,12 +3,12 @@
 
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
-import { claimsOf, outlastsRenewal } from "../identity.js"
+import { claimsOf } from "../identity.js"
 import { isPersonal, isProxied, urlOf } from "../keys.js"
 import { NOBODY, type Verdict } from "../owner.js"
 import type { ClientParts, Publication } from "../parts.js"
 import { backOff, type Timer } from "../timing.js"
-import { type Author, authorOf, differences, isRestless, names } from "../writes/author.js"
+import { type Author, authorOf, differences, isRestless } from "../writes/author.js"
 import type { Attachment, DeviceStore } from "./attachment.js"
 import type { Announcement } from "./messages.js"
 import { type Records, withTimeLimits } from "./records.js"
@@ -16,8 +16,6 @@ import { type Device, ROWS, Session, sweep } from "./session.js"
 
 /** In milliseconds. How long new claims must last before rows are saved under them. Some tokens differ every time. */
 const SETTLING_TIME = 5000
-/** A token that comes later than this after the app's `user` has answered may be that of somebody who has signed in since. */
-const PROMPT_TIME = 5000
 /** How long two tabs may differ in their claims. One of them may only have yet to notice a switch. */
 const AGREEING_TIME = 4000
 /** How often a tab that has a group of its own looks whether the others have gone, or have its claims. */
@@ -25,16 +23,8 @@ const RETURNING_INTERVAL = 1000
 
 const NEEDS_USER = "only your server knows whose rows these are: to save them, give createClient a `user`"
 
-const mayChooseRows = (path: string) => outlastsRenewal(path.slice(1))
-
-/** Whom the tokens under one identity name. */
+/** What this tab's tokens have said under one identity, to be compared with another tab's. */
 interface Binding {
-  since: number
-  /** The token's `misses` at that time. */
-  misses: number
-  /** Whether the app has changed its user without a reload. */
-  readonly isSwitch: boolean
-  user?: string
   /** What the last token said, if the identity lacks that. */
   author?: Author
   /** Answers of the app's `token` in a row. A claim that differs in each says nothing about rows. */
@@ -84,7 +74,7 @@ class Keeper implements Attachment {
   ) {
     const { user } = client.options
     if (user !== undefined && typeof user !== "function") throw new TypeError("`user` must be a function")
-    this.#announcements = device.tabs?.listen((announcement) => this.#hear(announcement))
+X#announcements = device.tabs?.listen((announcement) => this.#hear(announcement))
     queueMicrotask(() => {
       client.ownership.identify()
       this.#askForToken(0)
@@ -102,11 +92,11 @@ class Keeper implements Attachment {
     if (isProxied(key) && this.device.tabs && !/^(\/|https?:)/i.test(urlOf(key))) {
       throw new TypeError("another tab may fetch this query, so its `url` must begin with / or be a whole URL")
     }
-    this.#session?.tabs?.changed(key)
+X#session?.tabs?.changed(key)
   }
 
   changed() {
-    this.#session?.tabs?.changed()
+X#session?.tabs?.changed()
   }
 
   identify({ former: { user: former }, owner: { identity, user: named }, hasToken, identity: change }: Verdict) {
@@ -114,28 +104,26 @@ class Keeper implements Attachment {
     const [user, bound] = [hasToken ? named : undefined, this.#session?.user]
     if (change === "claims") this.#changeClaims()
     else if (change) {
-      this.#binding = { since: Date.now(), misses: this.client.token.misses, isSwitch: this.#binding !== undefined }
+      this.#binding = {}
       this.#changeUser(identity)
     }
     if (hasToken) this.#takeToken(this.#user!)
     if (former && former !== this.#user) this.#signOut(former)
     else if (change && bound && identity === NOBODY) this.#signOut(bound)
-    if (user && (user !== former || bound === undefined) && user === this.#binding?.user) {
+    if (user && (user !== former || bound === undefined) && user === this.#holder) {
       if (!this.#isClosed) this.#announcements?.postMessage({ type: "signed in", user })
     }
   }
 
   published(publication: Publication) {
-    this.#session?.published(publication)
-    this.#beginIfConfirmed()
-    this.#announceClaims()
-    this.#warnIfNameless()
+X#session?.published(publication)
+X#beginIfConfirmed()
+X#announceClaims()
+X#warnIfNameless()
   }
 
   refreshed() {
-    // The app may have its next user's token only by now.
-    if (this.#binding?.isSwitch) Object.assign(this.#binding, { since: Date.now(), misses: this.client.token.misses })
-    this.#session?.tabs?.refreshed()
+X#session?.tabs?.refreshed()
   }
 
   async erased() {
@@ -156,16 +144,16 @@ class Keeper implements Attachment {
   }
 
   async close(erase: boolean) {
-    const user = this.#user || this.#binding?.user
+    const user = this.#user || this.#holder
     if (erase && !this.#isClosed) this.#announcements?.postMessage({ type: "signed out", user })
-    this.#isClosed = true
-    this.#announcements?.close()
-    this.#end(erase ? "erase" : "save")
+X#isClosed = true
+X#announcements?.close()
+X#end(erase ? "erase" : "save")
     for (const resolve of this.#waiting.splice(0)) resolve()
     await this.#ended
     if (!erase) return
     // The client may not have learnt who its user is.
-    this.#owed.set(user ?? "", () => sweep(this.device, undefined, user))
+X#owed.set(user ?? "", () => sweep(this.device, undefined, user))
     await this.erased()
   }
 
@@ -177,10 +165,14 @@ class Keeper implements Attachment {
     return this.client.ownership.owner.user
   }
 
+  get #holder(): string | undefined {
+    return this.client.ownership.owner.holder
+  }
+
   #warnIfNameless() {
     if (this.#hasWarned || !this.client.ownership.isNameless || this.client.core.state.results.size === 0) return
-    this.#hasWarned = true
-    this.client.report(new TypeError(`there is no JWT, so ${NEEDS_USER}`))
+X#hasWarned = true
+Xclient.report(new TypeError(`there is no JWT, so ${NEEDS_USER}`))
   }
 
   /** Reports a failure, and leaves the erasure for `erased` to try again. */
@@ -194,8 +186,8 @@ class Keeper implements Attachment {
   /** The user may have other tabs with other claims, as in another organization. */
   #signOut(user: string) {
     if (this.#isClosed || !this.#announcements) return
-    this.#announcements.postMessage({ type: "signed out", user })
-    this.#ended = this.#ended.then(() => this.#owe(user, () => sweep(this.device, this.#session?.owner, user)))
+X#announcements.postMessage(type: "signed out", user )
+X#ended = this.#ended.then(() => this.#owe(user, () => sweep(this.device, this.#session?.owner, user)))
   }
 
   /** Tabs that have left this one's group can come back, once its rows are those of their own claims. */
@@ -203,8 +195,8 @@ class Keeper implements Attachment {
     const [{ core, ownership }, author] = [this.client, this.#binding?.author]
     if (!author?.claims || author === this.#announced || !core.isLeading || ownership.isInDoubt || !this.#isFirst)
       return
-    this.#announced = author
-    this.#announcements?.postMessage({ type: "leading", owner: this.#session!.owner, author })
+X#announced = author
+X#announcements?.postMessage(type: "leading", owner: this.#session!.owner, author )
   }
 
   get #isFirst(): boolean {
@@ -227,32 +219,24 @@ class Keeper implements Attachment {
 
   #askForToken(failures: number) {
     if (this.#isClosed) return
-    this.client.token.update().catch(() => {
+Xclient.token.update().catch(() => {
       this.client.ownership.identify()
       if (this.#identity !== undefined || this.#isClosed) return
       this.#timer = setTimeout(() => this.#askForToken(failures + 1), backOff(failures))
     })
   }
 
-  /**
-   * The first user whom a token names is taken for the identity's, and gets its session back after any other or none. A
-   * late token may be that of somebody who has signed in since, so it counts only if the app's `user` has its `sub`.
-   */
+  /** The identity's holder gets its session back after any other user or none. */
   #takeToken(user: string) {
     const [{ ownership, token }, binding, session] = [this.client, this.#binding!, this.#session]
     if (!session) return
     const { account } = ownership
     if (account || !claimsOf(token.text)) binding.author = { ...authorOf(token.text), user: account }
-    if (user && binding.user === undefined) {
-      const isLate = token.misses > binding.misses || Date.now() - binding.since > PROMPT_TIME
-      const named = /^user (.*)/s.exec(account ?? "")?.[1]
-      if (!named || !isLate || names(named, binding.author?.subject)) binding.user = user
-      else if (session.user === undefined) return this.#goAlone("leave")
-    }
+    if (user && this.#holder === undefined && session.user === undefined) return this.#goAlone("leave")
     session.user ??= user
     if (session.user === user) return
-    if (!user || user !== binding.user) return this.#goAlone()
-    this.#changeUser(this.#identity!)
+    if (!user || user !== this.#holder) return this.#goAlone()
+X#changeUser(this.#identity!)
     if (this.#session) this.#session.user = this.#user
   }
 
@@ -260,7 +244,7 @@ class Keeper implements Attachment {
   #expect(session: Session, user: string) {
     session.user ??= user
     if (session.user !== user) this.#goAlone()
-    else if (user) this.#binding!.user ??= user
+    else if (user) this.client.ownership.witness(user)
   }
 
   /** This tab's claims that differ from a leader's, each with its path. */
@@ -268,7 +252,7 @@ class Keeper implements Attachment {
     const [{ token }, { author = {}, samples }] = [this.client, this.#binding!]
     // If a token is no JWT, `user` alone says whose it is.
     const isOpaque = author.user !== undefined && !claimsOf(token.text)
-    const counts = (path: string) => !isOpaque && mayChooseRows(path) && !(samples && isRestless(path, samples))
+    const counts = (path: string) => !isOpaque && !(samples && isRestless(path, samples))
     return differences(leader, author, counts).map((path) => [path, author.claims![path]])
   }
 
@@ -282,7 +266,7 @@ class Keeper implements Attachment {
     }
     // The client reports a token that fails.
     if (this.#differsSince === undefined) this.#sampleTokens(this.#binding!).catch(() => {})
-    this.#differsSince ??= Date.now()
+X#differsSince ??= Date.now()
     if (!hasExpired && Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) this.client.dispatch({ type: "copy" })
     else {
       this.#changeUser(`${this.#identity} ${JSON.stringify(own)}`, "leave")
@@ -305,9 +289,9 @@ class Keeper implements Attachment {
       this.#timer = setTimeout(() => this.#returnIfWelcome(), RETURNING_INTERVAL)
       return
     }
-    this.#end("leave")
-    this.#begin(this.#identity!)
-    this.#session!.user = session.user
+X#end("leave")
+X#begin(this.#identity!)
+X#session!.user = session.user
   }
 
   get #agreesWithFirst(): boolean {
@@ -328,21 +312,21 @@ class Keeper implements Attachment {
 
   /** Tokens that name two users under one `user` show that it is wrong, so the client goes on under a name of its own. */
   #goAlone(rows?: "leave") {
-    this.#changeUser(`${Math.random()}`, rows)
+X#changeUser(`${Math.random()}`, rows)
     if (this.#session) this.#session.user = this.#user
   }
 
   #changeUser(identity: string, rows: "leave" | "erase" = "erase") {
-    this.#end(rows)
-    this.client.dispatch({ type: "follow", isNewUser: true })
-    this.#begin(identity)
+X#end(rows)
+Xclient.dispatch({ type: "follow", isNewUser: true })
+X#begin(identity)
   }
 
   /** No row is saved or shared under the new claims until the engine has seen them. Meanwhile the client is on its own. */
   #changeClaims() {
-    this.#end("leave")
-    this.#newClaims = "settling"
-    this.#timer = setTimeout(() => {
+X#end("leave")
+X#newClaims = "settling"
+X#timer = setTimeout(() => {
       this.#newClaims = "settled"
       this.#beginIfConfirmed()
     }, SETTLING_TIME)
@@ -351,16 +335,16 @@ class Keeper implements Attachment {
 
   #beginIfConfirmed() {
     if (this.#newClaims !== "settled" || this.client.ownership.isInDoubt) return
-    this.#begin(this.#identity!)
+X#begin(this.#identity!)
     if (this.#session) this.#session.user ??= this.#user
   }
 
   #begin(identity: string) {
     if (this.#isClosed) return
     clearTimeout(this.#timer)
-    this.#newClaims = this.#differsSince = this.#announced = undefined
+X#newClaims = this.#differsSince = this.#announced = undefined
     const owner = this.#ownerOf(identity)
-    this.#owed.delete(owner)
+X#owed.delete(owner)
     const admits = (user: string | undefined) => {
       this.client.token.checkUser()
       this.client.ownership.identify()
@@ -371,17 +355,17 @@ class Keeper implements Attachment {
       author: () => this.#binding?.author,
       admits: (leader, hasExpired) => this.#admitLeader(leader, hasExpired),
     })
-    this.#session = session
+X#session = session
     for (const resolve of this.#waiting.splice(0)) resolve()
   }
 
   #end(rows: "save" | "leave" | "erase") {
     const [session, former] = [this.#session, this.#former]
     clearTimeout(this.#timer)
-    this.#session = this.#newClaims = undefined
-    this.#former = rows === "erase" ? undefined : (session ?? former)
+X#session = this.#newClaims = undefined
+X#former = rows === "erase" ? undefined : (session ?? former)
     const ended = session && this.#owe(session.owner, () => session.erase(), session.end(rows))
     const erased = rows === "erase" && former && this.#owe(former.owner, () => former.erase())
-    this.#ended = Promise.all([this.#ended, ended, erased]).then(() => {})
+X#ended = Promise.all([this.#ended, ended, erased]).then(() => {})
   }
 }

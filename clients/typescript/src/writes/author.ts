@@ -1,7 +1,7 @@
-// Who made a write, and in which organization. That is fixed when the write is made, and compared with each later token.
+// What a token says of its user and their organization. A write keeps that as its author, and tabs compare theirs.
 
 import { checksum } from "../checksum.js"
-import { claimsOf, isVolatile } from "../identity.js"
+import { claimsOf, isVolatile, outlastsRenewal, subjectIn } from "../identity.js"
 import { wasLeftOut } from "./left-out.js"
 
 /** By path, such as `/app_metadata/org_id`. A slash in a name is not escaped. */
@@ -30,7 +30,6 @@ export interface Author {
 export type Verdicts = (path: string) => boolean | undefined
 
 export const [ISSUER, OPAQUE] = ["/iss", "/opaque"]
-const RENEWED = /^\/(exp|iat|nbf|jti)$/
 
 /** Whether a claim has another value in each of these tokens. */
 export const isRestless = (path: string, samples: Author[]): boolean =>
@@ -53,7 +52,7 @@ export const isOutdated = ({ issue: present }: Author, { issue: authors }: Autho
 export function authorWith({ sub, ...others }: Record<string, unknown>): Author {
   const members: Record<string, string[]> = {}
   const find = (value: unknown, path: string, parent = ""): [string, Claims[string]][] => {
-    if (value === null || RENEWED.test(path)) return []
+    if (value === null || !outlastsRenewal(path.slice(1))) return []
     if (Array.isArray(value)) return [[path, value.map((item) => JSON.stringify(item))]]
     if (typeof value !== "object") return [[path, `${value}`]]
     const found = Object.entries(value).flatMap(([name, inner]) => find(inner, `${path}/${name}`, path))
@@ -64,7 +63,7 @@ export function authorWith({ sub, ...others }: Record<string, unknown>): Author 
   const claims: Record<string, Claims[string]> = {}
   // A name with a slash may spell the path of a nested claim.
   for (const [path, value] of find(others, "")) claims[path] = path in claims ? `${claims[path]} ${value}` : value
-  return { subject: utf8(sub?.toString()), claims, members, isWhole: true }
+  return { subject: subjectIn({ sub }), claims, members, isWhole: true }
 }
 
 /** The paths of the claims that count, and that the present token has otherwise than the author's. */
@@ -77,7 +76,7 @@ export function differences(author: Author, present: Author, verdicts: Verdicts)
   }))
   return Object.keys({ ...before, ...now }).filter((path) => {
     const [was, is] = [before![path], now![path]]
-    if (JSON.stringify(was) === JSON.stringify(is)) return false
+    if (JSON.stringify(was) === JSON.stringify(is) || !outlastsRenewal(path.slice(1))) return false
     if (author.recorded && (Array.isArray(is) || !new RegExp(author.recorded, "i").test(path))) return false
     if (isUnrecorded(path, author, present) || isUnrecorded(path, present, author)) return verdicts(path) === true
     return verdicts(path) ?? (!isPartOf(was, is) && !isPartOf(is, was))
@@ -104,20 +103,4 @@ export function isSameUser(author: Author, present: Author): boolean {
   if (author.subject !== undefined) return !differences(author, present, () => true).includes(ISSUER)
   if (author.claims && present.claims) return differences(author, present, () => true).length === 0
   return !author.claims && !present.claims && author.user === present.user
-}
-
-/** Whether a `user` is the subject, or has it as a part, as `"ada/acme"` has. A number in it may be an organization's. */
-export function names(user: string, subject = ""): boolean {
-  const text = `${JSON.parse(user)}`
-  const inParts = (it: string) => `/${it}/`.replace(/[\s:,|]/g, "/")
-  return text === subject || (/\D/.test(subject) && inParts(text).includes(inParts(subject)))
-}
-
-/** The core reads a token's claims as bytes, since it only compares them. Those that JSON had escaped are text already. */
-function utf8(bytes: string | undefined): string | undefined {
-  try {
-    return bytes && decodeURIComponent(bytes.replace(/[%\x80-\xff]/g, (it) => `%${it.charCodeAt(0).toString(16)}`))
-  } catch {
-    return bytes
-  }
 }

@@ -167,23 +167,21 @@ export class PendingWrites implements Writes, Overlay {
   run(name: string, args?: unknown): Write {
     if (this.#closed.signal.aborted) throw new Error("the client has been closed")
     if (!Object.hasOwn(this.options.guesses, name)) throw new TypeError(`\`guesses\` has no write called ${name}`)
-    const { options, token } = this.parts
+    const { options, token, ownership } = this.parts
     const authorId = this.options.author?.()?.toString()
     const content = { name, ...pack(args), authorId, server: this.#server, madeAt: Date.now() }
     const write: Early = { content, saved: promised(), confirmed: promised() }
     if (options.store && !this.#records)
       this.#reportOnce(options.store, new TypeError("this store has no `records`, so a reload loses pending writes"))
+    if (this.#present.identity === undefined) ownership.identify()
     this.parts.dispatch(() => {
       const { identity, isNobody, author } = this.#present
       if (identity !== undefined) write.shown = isNobody ? "nobody" : author
       write.isDuringRefresh = this.#isRefreshing
     })
+    ownership.identify()
+    if (this.#present.identity === undefined) token.update().catch(() => {})
     // A token that is given at once says at once whose write this is.
-    if (this.#present.identity === undefined)
-      token.update().then(
-        () => this.#change(),
-        () => {},
-      )
     token.checkUser()
     this.#change(() => this.#early.push(write))
     return { saved: write.saved.promise, confirmed: write.confirmed.promise }

@@ -1,12 +1,13 @@
-// Who is writing now, and whose writes the present token may carry.
+// The client's owner as the author of new writes, and whose writes the owner's token may carry.
 //
 // Without the option `user`, the token says both. With it there may be no token, as after a start offline, and the next may
 // be that of somebody who has signed in in another tab. So the store remembers whom each `user`'s last token named.
 
-import { hasSubject, rightsOf } from "../identity.js"
+import { names } from "../identity.js"
+import { nameIn, personOf } from "../owner.js"
 import type { ClientParts } from "../parts.js"
 import type { WritesOptions } from "./api.js"
-import { type Author, authorOf, isOutdated, isSameUser, names } from "./author.js"
+import { type Author, authorOf, isOutdated, isSameUser } from "./author.js"
 import { Hold } from "./holds.js"
 import type { Organizations } from "./organizations.js"
 import type { Outbox } from "./outbox.js"
@@ -25,9 +26,6 @@ export class Present {
   /** Whom the token names, unless it may be the former user's. */
   #bearer?: Author
   #text?: string
-  #isUserAsync = false
-  /** The token's answers up to this one came before the app's `user` last changed. */
-  #formerAnswers = -1
   /** The author that the store may be about to fill in, and so contradict the token. */
   #recalling?: Author
   /** What the option `author` last returned. */
@@ -41,11 +39,15 @@ export class Present {
     private readonly organizations: Organizations,
     private readonly askForAuthor: WritesOptions<unknown>["author"],
     private readonly changed: () => void,
-  ) {}
+  ) {
+    parts.ownership.listeners.add(changed)
+    // The app's `user` may need what follows `createWrites`.
+    queueMicrotask(() => parts.ownership.identify())
+  }
 
   /** A `user` that returns a promise names nobody, so the token says who is writing. */
   get hasUser(): boolean {
-    return Boolean(this.parts.options.user) && !this.#isUserAsync
+    return nameIn(this.parts.ownership.account) !== undefined
   }
 
   get isNobody(): boolean {
@@ -64,10 +66,10 @@ export class Present {
   }
 
   update() {
-    const { token } = this.parts
-    if (this.hasUser) this.#askForUser()
-    if (!this.hasUser) this.identity = !token.user || hasSubject(token.text) ? token.user : rightsOf(token.text)
-    const text = token.answers > this.#formerAnswers ? token.text : undefined
+    const { owner } = this.parts.ownership
+    const [identity, text] = [personOf(owner), owner.token]
+    if (this.hasUser && identity !== this.identity) this.#changeUser(nameIn(identity)!)
+    this.identity = identity
     const formerId = this.#authorId
     try {
       this.#authorId = this.askForAuthor?.()?.toString()
@@ -163,27 +165,14 @@ export class Present {
     return this.#bearer !== undefined && subject !== undefined && ![subject, authorId].includes(this.#bearer.subject)
   }
 
-  #askForUser() {
-    const { options, token } = this.parts
-    let user = "null"
-    try {
-      const given = options.user!() ?? null
-      this.#isUserAsync = "then" in Object(given)
-      if (this.#isUserAsync) return this.#dropUser()
-      user = JSON.stringify(given)
-    } catch {
-      // If the app cannot say, nobody is signed in.
-    }
-    const [identity, isFirst] = [`user ${user}`, this.identity === undefined]
-    if (identity === this.identity) return
+  #changeUser(user: string) {
     this.forget()
     const author: Author = user === "null" ? {} : { user }
-    ;[this.identity, this.author] = [identity, author]
+    this.author = author
     this.#text = this.#bearer = undefined
     this.revision++
-    // A token that is on its way may be the former user's.
-    if (!isFirst) this.#formerAnswers = token.answers
-    ;(isFirst ? token.update() : token.refresh()).then(this.changed, this.changed)
+    // The client reports a token that fails.
+    this.parts.token.update().catch(() => {})
     if (!author.user) return
     const remember = (saved: Saved) => saved.author && this.author === author && this.#fillIn(saved.author)
     this.#recalling = author
@@ -193,12 +182,6 @@ export class Present {
       this.#takeToken(this.#text)
       this.changed()
     })
-  }
-
-  #dropUser() {
-    this.author = {}
-    this.#text = this.#bearer = undefined
-    this.revision++
   }
 
   /** New writes share the object until they are saved. */
