@@ -74,7 +74,7 @@ class Keeper implements Attachment {
   ) {
     const { user } = client.options
     if (user !== undefined && typeof user !== "function") throw new TypeError("`user` must be a function")
-X#announcements = device.tabs?.listen((announcement) => this.#hear(announcement))
+    this.#announcements = device.tabs?.listen((announcement) => this.#hear(announcement))
     queueMicrotask(() => {
       client.ownership.identify()
       this.#askForToken(0)
@@ -92,11 +92,11 @@ X#announcements = device.tabs?.listen((announcement) => this.#hear(announcement)
     if (isProxied(key) && this.device.tabs && !/^(\/|https?:)/i.test(urlOf(key))) {
       throw new TypeError("another tab may fetch this query, so its `url` must begin with / or be a whole URL")
     }
-X#session?.tabs?.changed(key)
+    this.#session?.tabs?.changed(key)
   }
 
   changed() {
-X#session?.tabs?.changed()
+    this.#session?.tabs?.changed()
   }
 
   identify({ former: { user: former }, owner: { identity, user: named }, hasToken, identity: change }: Verdict) {
@@ -116,14 +116,15 @@ X#session?.tabs?.changed()
   }
 
   published(publication: Publication) {
-X#session?.published(publication)
-X#beginIfConfirmed()
-X#announceClaims()
-X#warnIfNameless()
+    this.#session?.published(publication)
+    this.#beginIfConfirmed()
+    this.#announceClaims()
+    this.#warnIfNameless()
   }
 
   refreshed() {
-X#session?.tabs?.refreshed()
+    this.client.ownership.refreshing()
+    this.#session?.tabs?.refreshed()
   }
 
   async erased() {
@@ -146,14 +147,14 @@ X#session?.tabs?.refreshed()
   async close(erase: boolean) {
     const user = this.#user || this.#holder
     if (erase && !this.#isClosed) this.#announcements?.postMessage({ type: "signed out", user })
-X#isClosed = true
-X#announcements?.close()
-X#end(erase ? "erase" : "save")
+    this.#isClosed = true
+    this.#announcements?.close()
+    this.#end(erase ? "erase" : "save")
     for (const resolve of this.#waiting.splice(0)) resolve()
     await this.#ended
     if (!erase) return
     // The client may not have learnt who its user is.
-X#owed.set(user ?? "", () => sweep(this.device, undefined, user))
+    this.#owed.set(user ?? "", () => sweep(this.device, undefined, user))
     await this.erased()
   }
 
@@ -171,8 +172,8 @@ X#owed.set(user ?? "", () => sweep(this.device, undefined, user))
 
   #warnIfNameless() {
     if (this.#hasWarned || !this.client.ownership.isNameless || this.client.core.state.results.size === 0) return
-X#hasWarned = true
-Xclient.report(new TypeError(`there is no JWT, so ${NEEDS_USER}`))
+    this.#hasWarned = true
+    this.client.report(new TypeError(`there is no JWT, so ${NEEDS_USER}`))
   }
 
   /** Reports a failure, and leaves the erasure for `erased` to try again. */
@@ -186,8 +187,8 @@ Xclient.report(new TypeError(`there is no JWT, so ${NEEDS_USER}`))
   /** The user may have other tabs with other claims, as in another organization. */
   #signOut(user: string) {
     if (this.#isClosed || !this.#announcements) return
-X#announcements.postMessage(type: "signed out", user )
-X#ended = this.#ended.then(() => this.#owe(user, () => sweep(this.device, this.#session?.owner, user)))
+    this.#announcements.postMessage({ type: "signed out", user })
+    this.#ended = this.#ended.then(() => this.#owe(user, () => sweep(this.device, this.#session?.owner, user)))
   }
 
   /** Tabs that have left this one's group can come back, once its rows are those of their own claims. */
@@ -195,8 +196,8 @@ X#ended = this.#ended.then(() => this.#owe(user, () => sweep(this.device, this.#
     const [{ core, ownership }, author] = [this.client, this.#binding?.author]
     if (!author?.claims || author === this.#announced || !core.isLeading || ownership.isInDoubt || !this.#isFirst)
       return
-X#announced = author
-X#announcements?.postMessage(type: "leading", owner: this.#session!.owner, author )
+    this.#announced = author
+    this.#announcements?.postMessage({ type: "leading", owner: this.#session!.owner, author })
   }
 
   get #isFirst(): boolean {
@@ -219,7 +220,7 @@ X#announcements?.postMessage(type: "leading", owner: this.#session!.owner, autho
 
   #askForToken(failures: number) {
     if (this.#isClosed) return
-Xclient.token.update().catch(() => {
+    this.client.token.update().catch(() => {
       this.client.ownership.identify()
       if (this.#identity !== undefined || this.#isClosed) return
       this.#timer = setTimeout(() => this.#askForToken(failures + 1), backOff(failures))
@@ -236,7 +237,7 @@ Xclient.token.update().catch(() => {
     session.user ??= user
     if (session.user === user) return
     if (!user || user !== this.#holder) return this.#goAlone()
-X#changeUser(this.#identity!)
+    this.#changeUser(this.#identity!)
     if (this.#session) this.#session.user = this.#user
   }
 
@@ -266,7 +267,7 @@ X#changeUser(this.#identity!)
     }
     // The client reports a token that fails.
     if (this.#differsSince === undefined) this.#sampleTokens(this.#binding!).catch(() => {})
-X#differsSince ??= Date.now()
+    this.#differsSince ??= Date.now()
     if (!hasExpired && Math.abs(Date.now() - this.#differsSince) < AGREEING_TIME) this.client.dispatch({ type: "copy" })
     else {
       this.#changeUser(`${this.#identity} ${JSON.stringify(own)}`, "leave")
@@ -289,9 +290,9 @@ X#differsSince ??= Date.now()
       this.#timer = setTimeout(() => this.#returnIfWelcome(), RETURNING_INTERVAL)
       return
     }
-X#end("leave")
-X#begin(this.#identity!)
-X#session!.user = session.user
+    this.#end("leave")
+    this.#begin(this.#identity!)
+    this.#session!.user = session.user
   }
 
   get #agreesWithFirst(): boolean {
@@ -312,21 +313,21 @@ X#session!.user = session.user
 
   /** Tokens that name two users under one `user` show that it is wrong, so the client goes on under a name of its own. */
   #goAlone(rows?: "leave") {
-X#changeUser(`${Math.random()}`, rows)
+    this.#changeUser(`${Math.random()}`, rows)
     if (this.#session) this.#session.user = this.#user
   }
 
   #changeUser(identity: string, rows: "leave" | "erase" = "erase") {
-X#end(rows)
-Xclient.dispatch({ type: "follow", isNewUser: true })
-X#begin(identity)
+    this.#end(rows)
+    this.client.dispatch({ type: "follow", isNewUser: true })
+    this.#begin(identity)
   }
 
   /** No row is saved or shared under the new claims until the engine has seen them. Meanwhile the client is on its own. */
   #changeClaims() {
-X#end("leave")
-X#newClaims = "settling"
-X#timer = setTimeout(() => {
+    this.#end("leave")
+    this.#newClaims = "settling"
+    this.#timer = setTimeout(() => {
       this.#newClaims = "settled"
       this.#beginIfConfirmed()
     }, SETTLING_TIME)
@@ -335,16 +336,16 @@ X#timer = setTimeout(() => {
 
   #beginIfConfirmed() {
     if (this.#newClaims !== "settled" || this.client.ownership.isInDoubt) return
-X#begin(this.#identity!)
+    this.#begin(this.#identity!)
     if (this.#session) this.#session.user ??= this.#user
   }
 
   #begin(identity: string) {
     if (this.#isClosed) return
     clearTimeout(this.#timer)
-X#newClaims = this.#differsSince = this.#announced = undefined
+    this.#newClaims = this.#differsSince = this.#announced = undefined
     const owner = this.#ownerOf(identity)
-X#owed.delete(owner)
+    this.#owed.delete(owner)
     const admits = (user: string | undefined) => {
       this.client.token.checkUser()
       this.client.ownership.identify()
@@ -355,17 +356,17 @@ X#owed.delete(owner)
       author: () => this.#binding?.author,
       admits: (leader, hasExpired) => this.#admitLeader(leader, hasExpired),
     })
-X#session = session
+    this.#session = session
     for (const resolve of this.#waiting.splice(0)) resolve()
   }
 
   #end(rows: "save" | "leave" | "erase") {
     const [session, former] = [this.#session, this.#former]
     clearTimeout(this.#timer)
-X#session = this.#newClaims = undefined
-X#former = rows === "erase" ? undefined : (session ?? former)
+    this.#session = this.#newClaims = undefined
+    this.#former = rows === "erase" ? undefined : (session ?? former)
     const ended = session && this.#owe(session.owner, () => session.erase(), session.end(rows))
     const erased = rows === "erase" && former && this.#owe(former.owner, () => former.erase())
-X#ended = Promise.all([this.#ended, ended, erased]).then(() => {})
+    this.#ended = Promise.all([this.#ended, ended, erased]).then(() => {})
   }
 }
