@@ -109,7 +109,7 @@ export class LiveClient implements Client {
   get status(): ClientStatus {
     const [shown] = this.#core.state.results.keys()
     if (this.#closed.signal.aborted) return "closed"
-    if (shown) return this.#core.status(shown) as ClientStatus
+    if (shown) return this.#saver?.isStuck ? "behind" : (this.#core.status(shown) as ClientStatus)
     return [...this.#uses.keys()].some((key) => this.#core.status(key) === "loading") ? "connecting" : "idle"
   }
 
@@ -144,7 +144,14 @@ export class LiveClient implements Client {
 
   async refresh(): Promise<void> {
     this.#device?.refreshed()
-    await this.#refresh().finally(() => this.#device?.erased())
+    await this.#refresh().finally(() => this.#erased())
+  }
+
+  /** Resolves when the store has no rows of a former user, and rejects if it may have some. */
+  async #erased() {
+    // Saved rows wait for one of these to say whose they are.
+    if (this.#options.user || this.#network.token.answers > 0) await this.#restored
+    await Promise.all([this.#saver?.erased(), this.#device?.erased(), this.#device?.session?.swept()])
   }
 
   async #refresh() {

@@ -1,12 +1,14 @@
 // Writes deltas to a store, one at a time. Those that wait are merged, so a slow store holds nothing up.
 
-import { type Delta, DeltaSum, type Store } from "./delta.js"
+import { type Delta, DeltaSum, type ResumeToken, type RowChange, type Store } from "./delta.js"
 import { State } from "./state.js"
 import { backOff, type Timer } from "./timing.js"
 
 const EMPTY: Delta = new State().whole()
 /** In milliseconds. An open client saves each position that it reaches, and two reach it within a heartbeat of each other. */
 const ABANDONED_AFTER = 10_000
+/** After so many failures in a row, which take under a second, a store that has rows which must go is emptied. */
+const MAX_FAILURES = 3
 
 export class Saver {
   readonly #store: Store
@@ -27,6 +29,10 @@ export class Saver {
   /** When a client whose writes keep failing last looked at the store, and its number if it was behind that client. */
   #lookedAt = 0
   #idle?: number
+  /** The number of the last state that has lost a row or a column, until the store has lost them too. */
+  #lossAt?: number
+  /** What another client had written when this one was shut out. It removes its own user's rows itself. */
+  #rival?: ResumeToken
 
   constructor(store: Store, state: () => Delta, report: (error: unknown) => void) {
     this.#store = store
@@ -41,12 +47,19 @@ export class Saver {
     } catch (error) {
       this.#isUnknown = true
       this.#failures = 1
+      this.#lossAt = 0
       this.#report(error)
       this.add(EMPTY)
     }
   }
 
+  /** Whether the store keeps failing to remove rows that the client no longer has. */
+  get isStuck(): boolean {
+    return Boolean(this.#lossAt) && this.#failures >= MAX_FAILURES && !this.#rival
+  }
+
   add(delta: Delta, leavesNothing?: boolean) {
+    if ([...delta.rows.values()].some(isLoss)) this.#lossAt = delta.seq
     if (leavesNothing) this.#emptyAt = delta.seq
     this.#waiting = this.#waiting?.add(delta) ?? new DeltaSum(delta)
     if (!this.#writing && !this.#retry) this.#write()
@@ -56,6 +69,17 @@ export class Saver {
   async flush() {
     await this.#writing?.catch(() => {})
     await (this.#writing ?? this.#write())
+  }
+
+  /** Resolves when the store has none of the rows that the client has lost, and rejects if it may have some. */
+  async erased() {
+    for (let tries = 1; this.#lossAt !== undefined; tries++) {
+      try {
+        return await this.flush()
+      } catch (error) {
+        if (tries === MAX_FAILURES && this.#lossAt !== undefined) throw error
+      }
+    }
   }
 
   /** It erases whatever the store has, whichever client wrote that, or else rejects. */
@@ -73,17 +97,25 @@ export class Saver {
     clearTimeout(this.#retry)
     this.#waiting = this.#retry = undefined
     if (!delta) return
-    const writing = Promise.resolve().then(() => this.#send(delta))
+    let isEmptied = false
+    const writing = Promise.resolve().then(() =>
+      this.#send(delta).catch(async (error) => {
+        isEmptied = await this.#empty(delta)
+        throw error
+      }),
+    )
     this.#writing = writing
     writing.then(
       () => {
         this.#writing = undefined
         this.#failures = 0
         this.#hasWritten = true
+        this.#rival = undefined
+        if (this.#lossAt! <= delta.seq) this.#lossAt = undefined
         this.#write()
       },
       (error) => {
-        this.#waiting = this.#waiting ? delta.add(this.#waiting) : delta
+        if (!isEmptied) this.#waiting = this.#waiting ? delta.add(this.#waiting) : delta
         this.#writing = undefined
         if (!this.#isClosed) this.#retry = setTimeout(() => this.#write(), backOff(this.#failures))
         if (this.#failures++ === 0) this.#report(error)
@@ -129,12 +161,39 @@ export class Saver {
     this.#isUnknown = false
   }
 
+  /**
+   * A store that cannot take a delta, as when a row does not fit its table, may still be able to delete. An empty store is
+   * the only exact one without the lost rows. It gets the whole state when it can. Another client's store is left alone.
+   */
+  async #empty({ after, resume }: Delta): Promise<boolean> {
+    if (this.#lossAt === undefined || this.#failures < MAX_FAILURES - 1 || this.#isClosed) return false
+    const isRivals = () => this.#rival && this.#rival.user === resume.user && this.#rival.account === resume.account
+    let lead = 0
+    try {
+      if (isRivals()) throw this.#rival
+      await this.#replace((saved) => {
+        this.#rival = this.#hasWritten && saved.seq !== after + this.#lead ? saved.resume : undefined
+        if (this.#rival) throw this.#rival
+        lead = saved.seq + 1
+        return EMPTY
+      })
+    } catch {
+      if (isRivals() || (this.#rival && !this.#rival.cursor)) this.#lossAt = undefined
+      return false
+    }
+    ;[this.#lead, this.#emptyAt, this.#lossAt] = [lead, -1, undefined]
+    this.#waiting = new DeltaSum(this.#state())
+    return true
+  }
+
   async #replace(wholeFor: (saved: Delta) => Delta, isErasure?: boolean) {
     const next = (saved = EMPTY) =>
       new DeltaSum(erasureOf(saved)).add({ ...wholeFor(saved), after: saved.seq, seq: saved.seq + 1 })
     await (this.#store.replace?.(next, isErasure) ?? this.#store.write(next(await this.#store.load())))
   }
 }
+
+const isLoss = ({ before, after }: RowChange) => before && (!after || Object.keys(before).some((it) => !(it in after)))
 
 /** Removes all of a whole state, and keeps its number. */
 function erasureOf({ seq, rows, queries, members }: Delta): Delta {

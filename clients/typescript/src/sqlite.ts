@@ -1,31 +1,27 @@
 // Saves a client's state in SQLite, through any driver. docs/offline.md is the manual.
 
+import { KEPT, ROWS } from "./device/records.js"
 import { type RunSql, sqlRecords } from "./device/sql.js"
+import { Sqlite } from "./device/sqlite.js"
 import { type DeviceStore, type DeviceStoreOptions, deviceStore } from "./device.js"
 
 export type { RunSql }
 
+const TABLE = "sharedview_records"
+
 /** `run` must use one connection, which nothing else uses, since the store begins and ends transactions on it. */
 export function sqliteStore(run: RunSql, options?: DeviceStoreOptions): DeviceStore {
   if (typeof run !== "function") throw new TypeError("sqliteStore takes a function: (sql, parameters) => rows")
-  let last: Promise<unknown> = Promise.resolve()
+  const sqlite = new Sqlite(run)
+  const records = sqlRecords(TABLE, (work) => sqlite.transact(work))
 
-  function transact<Result>(work: (run: RunSql) => Promise<Result>): Promise<Result> {
-    const result = last.then(async () => {
-      await run("BEGIN IMMEDIATE", [])
-      try {
-        const result = await work(run)
-        await run("COMMIT", [])
-        return result
-      } catch (error) {
-        // SQLite has rolled back by itself after some errors, such as a full disk.
-        await (async () => run("ROLLBACK", []))().catch(() => {})
-        throw error
-      }
-    })
-    last = result.catch(() => {})
-    return result
+  async function write(...[owner, texts, head]: Parameters<typeof records.write>): Promise<boolean> {
+    const isWritten = await records.write(owner, texts, head)
+    if (texts.size > 0) return isWritten
+    if (owner.startsWith(ROWS) && !owner.includes(KEPT)) await sqlite.zeroFreePages(TABLE)
+    await sqlite.emptyLog()
+    return isWritten
   }
 
-  return deviceStore(sqlRecords("sharedview_records", transact), options)
+  return deviceStore({ ...records, write }, options)
 }

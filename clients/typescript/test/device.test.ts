@@ -244,6 +244,17 @@ savedStory("SQLite keeps an exact state whichever statement fails", async (world
   rmSync(folder, { recursive: true })
 })
 
+savedStory("`refresh` after a start with no token rejects if the former user's rows stay", async (world, records) => {
+  let token = (): Promise<null> => Promise.reject(new Error("offline"))
+  await reload(world, { store: deviceStore(records), token: () => token(), onError() {} })
+  records.before = () => assert.fail("I/O")
+  token = async () => null
+  await assert.rejects(world.client.refresh(), /I\/O/)
+  records.before = () => {}
+  await world.client.refresh()
+  assert.equal(records.byOwner.size, 0)
+})
+
 test("the records of format 1 open whole", async () => {
   const { owner, records, rows } = JSON.parse(readFileSync(new URL("recorded/device-1.json", import.meta.url), "utf8"))
   const device = new MemoryRecords()

@@ -235,6 +235,8 @@ for (const [sql, expected] of [
   ["ALTER TABLE a RENAME note TO remark", "(1,y,mine,t) (2,y,,)"],
   ["ALTER TABLE a DROP note, ADD note text", "(1,y,t,) (2,y,,)"],
   ["ALTER TABLE a ALTER note TYPE int USING 0, ALTER is_open SET NOT NULL", "(1,y,,t) (2,y,,t)"],
+  ["ALTER TABLE a ADD CHECK (note <> 'mine')", "(1,y,,t) (2,y,,)"],
+  ["ALTER TABLE a ADD CHECK (is_open IS NOT NULL)", "(1,y,mine,t) (2,y,,t)"],
   ["DROP TABLE a; CREATE TABLE a (note text, id int, title text)", "(mine,1,y) (,2,y)"],
 ]) {
   test(`the own values of absent rows follow a migration: ${sql}`, async () => {
@@ -245,6 +247,40 @@ for (const [sql, expected] of [
     assert.equal(await rows("a"), expected)
   })
 }
+
+test("an own value that clashes with another row's gives way, and its row's other values return", async () => {
+  const { show } = await withNotes()
+  await db.exec("CREATE UNIQUE INDEX ON a (note); UPDATE a SET is_open = false WHERE id = 1")
+  await show({ a: titled("x").a.slice(1) })
+  await db.exec("UPDATE a SET note = 'mine' WHERE id = 3")
+  await show(titled("y"))
+  assert.equal(await rows("a"), "(1,y,,f) (2,y,,) (3,y,mine,t)")
+})
+
+test("tables that cannot take a change lose a revoked row all the same, and keep their own values", async (t) => {
+  const { store, history } = await open(`${NOTED}; ALTER TABLE a ADD CHECK (title <> 'y')`)
+  let state: DeltaSum | undefined
+  const saver = new Saver(
+    store,
+    () => new DeltaSum(state!),
+    () => {},
+  )
+  t.after(() => saver.close(false))
+  function add(a: TextRow[]) {
+    const delta = history.to({ a })
+    state = state?.add(delta) ?? new DeltaSum(delta)
+    saver.add(delta)
+  }
+  add(titled("x").a)
+  await saver.flush()
+  await db.exec("UPDATE a SET note = 'mine' WHERE id = 1")
+  add(titled("y").a.slice(0, 1))
+  await saver.erased()
+  assert.equal(await rows("a"), "")
+  await db.exec("ALTER TABLE a DROP CONSTRAINT a_title_check")
+  await saver.flush()
+  assert.equal(await rows("a"), "(1,y,mine,t)")
+})
 
 test("own values outlast rows that leave just after a migration", async () => {
   const { show } = await withNotes()

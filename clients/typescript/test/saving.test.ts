@@ -308,3 +308,67 @@ story("a PGlite that hangs as it loads is reported, and the client goes on witho
   assert.match(`${query.status} ${told}`, /^live Error: PGlite has not answered/)
   await Promise.all([world.client.close(), world.run(600_000)])
 })
+
+story(
+  "`refresh` waits until a former user's rows have left the store, and rejects if they cannot",
+  async (world) => {
+    const client = world.start({ onError() {} })
+    const { store } = world
+    for (const isBroken of [false, true]) {
+      world.open("mine")
+      await world.agrees()
+      store.before = () => (isBroken ? assert.fail("I/O") : new Promise((resolve) => setTimeout(resolve, 500)))
+      world.user = isBroken ? "ada" : "ben"
+      const outcome = client.refresh().then(() => `${store.saved!.queries.size} queries`, String)
+      await world.clock.pass(2000)
+      assert.match(await outcome, isBroken ? /I\/O/ : /^0 queries/)
+      store.before = () => {}
+    }
+  },
+  ONCE,
+)
+
+story(
+  "`refresh` waits for a store that is still loading with a former user's rows",
+  async (world) => {
+    await save(world)
+    const { store } = world
+    const load = () => new Promise((resolve) => setTimeout(resolve, 500)).then(() => store.load())
+    const client = world.start({ token: () => null, store: { load, write: (delta) => store.write(delta) } })
+    const left = client.refresh().then(() => store.saved!.rows.size)
+    await world.clock.pass(2000)
+    assert.equal(await left, 0)
+  },
+  ONCE,
+)
+
+for (const canDelete of [true, false]) {
+  story(
+    `a store that cannot write ${canDelete ? "is emptied" : "or delete makes the client behind"} once it has a lost row`,
+    async (world) => {
+      const { store } = world
+      let isBroken = false
+      const write = async (delta: Delta) => {
+        if (isBroken && (!canDelete || [...delta.rows.values()].some(({ after }) => after))) throw new Error("misfit")
+        await store.write(delta)
+      }
+      const client = world.start({ store: { load: () => store.load(), write }, onError() {} })
+      const put = async (id: string, owner: string) => {
+        world.database.commit(({ a }) => a.rows.set(id, { id, owner, n: "1", note: null }))
+        await world.run(5000)
+      }
+      world.open("mine")
+      await put("20", "ada")
+      const { size } = store.saved!.rows
+      isBroken = true
+      await put("21", "ada")
+      assert.deepEqual([client.status, store.saved!.rows.size], ["live", size])
+      await put("20", "ben")
+      assert.deepEqual([client.status, store.saved!.rows.size], canDelete ? ["live", 0] : ["behind", size])
+      isBroken = false
+      await world.agrees(5000)
+      assert.deepEqual([client.status, resultsIn(store.saved!)], ["live", resultsIn(client.state())])
+    },
+    ONCE,
+  )
+}

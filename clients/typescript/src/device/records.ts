@@ -4,6 +4,12 @@ export const HEAD = "head"
 /** The owners that begin with this hold pending writes, of which there may be no other copy. */
 export const WRITES = "writes "
 
+/** Only the owners that begin with this hold copies, which can be downloaded again. No others are ever erased. */
+export const ROWS = "rows "
+
+/** The owner of a query that is kept after its close is that of the user's other rows, this, and a name of its own. */
+export const KEPT = "\nkept "
+
 /** All that saving needs of a device: texts, each under an owner and a name. Every call is one transaction. */
 export interface Records {
   /** Returns an owner's records, by name. With `names` it should return only those, which makes a large store start sooner. */

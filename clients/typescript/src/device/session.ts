@@ -6,15 +6,11 @@ import type { ClientParts, Publication } from "../parts.js"
 import type { Author } from "../writes/author.js"
 import { Ledger, type Saved } from "./format.js"
 import type { Announcement } from "./messages.js"
-import { erase, type Records } from "./records.js"
+import { erase, KEPT, type Records, ROWS } from "./records.js"
 import type { Tabs } from "./tabs.js"
 import { Writer } from "./writer.js"
 
-/** Only the owners that begin with this hold copies, which can be downloaded again. No others are ever erased. */
-export const ROWS = "rows "
-
-/** The owner of a query that is kept after its close is that of the user's other rows, this, and a name of its own. */
-export const KEPT = "\nkept "
+export { KEPT, ROWS }
 
 export interface Device {
   readonly records: Records
@@ -47,7 +43,8 @@ export class Session {
   /** It changes whenever the client begins or ceases to lead. */
   #turn = 0
   #isErased = false
-  readonly #swept: Promise<void>
+  /** The erasure of other users' rows. It resolves to whether that has succeeded. */
+  #swept: Promise<boolean>
 
   constructor(
     readonly client: ClientParts,
@@ -60,7 +57,17 @@ export class Session {
     this.tabs = device.tabs?.join(this)
     if (!this.tabs) void this.lead()
     // A store that cannot do this is reported when it is read or written.
-    this.#swept = sweep(device, owner).catch(() => {})
+    this.#swept = sweep(device, owner).then(
+      () => true,
+      () => false,
+    )
+  }
+
+  /** Resolves when the rows of the users who came before this one are gone, and rejects if any may be left. */
+  async swept() {
+    if (await this.#swept) return
+    await sweep(this.device, this.owner)
+    this.#swept = Promise.resolve(true)
   }
 
   get isErased(): boolean {

@@ -24,6 +24,9 @@ interface LocalTable {
 /** What a row had in the columns that its change lacks. `isBlank` if a new row would get the same. */
 type Removed = { cells: TextRow; isBlank: (name: string) => boolean }
 
+/** A row to insert, with the values of the app's own columns. */
+type Arrival = { change: RowChange; own?: TextRow; hasStayed: boolean }
+
 export const quote = (name: string): string => `"${name.replaceAll('"', '""')}"`
 
 const DESCRIBE = `
@@ -83,9 +86,8 @@ export class Mirror {
       const all = whole?.get(id) ?? []
       if (isAltered && (await this.#hasOnlySyncedRows(local, known[id]!.layout, some, all))) {
         // The keys of the rows that leave may no longer fit the table.
-        await this.transaction.exec("SAVEPOINT leaving")
         const leaving = some.filter(({ after }) => !after)
-        await this.#replace(local, leaving).catch(() => this.transaction.exec("ROLLBACK TO leaving"))
+        await this.#attempt(() => this.#replace(local, leaving))
         const changes = groupBy(
           some.filter(({ after }) => after),
           primaryKeyOf,
@@ -134,11 +136,54 @@ export class Mirror {
    * it deletes all others too, whose keys a migration may have changed.
    */
   async #replace(table: LocalTable, changes: RowChange[], isWhole = false): Promise<void> {
-    const rows: TextRow[] = []
+    const rows: Arrival[] = []
     for (const alike of groupBy(changes, (change) => JSON.stringify(change.table.primaryKey)).values()) {
       for (const row of await this.#withOwnValues(table, alike)) rows.push(row)
     }
     if (isWhole) await this.transaction.exec(`DELETE FROM ${table.name}`)
+    // If two own values clash in a unique index, the one that has been in the table stays.
+    await this.#insertWithOwnValues(
+      table,
+      rows.sort((a, b) => Number(b.hasStayed) - Number(a.hasStayed)),
+    )
+  }
+
+  /** An own value that breaks a constraint is dropped, or it would stop every write. Halving finds its row. */
+  async #insertWithOwnValues(table: LocalTable, rows: Arrival[]): Promise<void> {
+    const insert = () =>
+      this.#insert(
+        table,
+        rows.map(({ own, change }) => ({ ...own, ...change.after })),
+      )
+    if (rows.every(({ own }) => !own || Object.keys(own).length === 0)) return insert()
+    if (await this.#attempt(insert)) return
+    if (rows.length > 1) {
+      await this.#insertWithOwnValues(table, rows.slice(0, rows.length >> 1))
+      return this.#insertWithOwnValues(table, rows.slice(rows.length >> 1))
+    }
+    const { own, change } = rows[0]!
+    const [after, { primaryKey }] = [change.after!, change.table]
+    await this.#insert(table, [after])
+    const { source, values } = unnest(table, primaryKey)
+    for (const [name, value] of Object.entries(own!).filter(([name]) => !Object.hasOwn(after, name))) {
+      const sql = `UPDATE ${table.name} t SET ${quote(name)} = $${primaryKey.length + 1}::text::${table.types.get(name)}
+        FROM ${source} WHERE (${primaryKey.map((name) => `t.${quote(name)}`)}) = (${values})`
+      await this.#attempt(() => this.transaction.query(sql, [...primaryKey.map((name) => [after[name]]), value]))
+    }
+  }
+
+  /** Returns false, and changes nothing, if the work fails. */
+  async #attempt(work: () => Promise<unknown>): Promise<boolean> {
+    await this.transaction.exec("SAVEPOINT attempt")
+    const hasWorked = await work().then(
+      () => true,
+      () => false,
+    )
+    await this.transaction.exec(`${hasWorked ? "" : "ROLLBACK TO attempt;"} RELEASE attempt`)
+    return hasWorked
+  }
+
+  async #insert(table: LocalTable, rows: TextRow[]): Promise<void> {
     const columnsOf = (row: TextRow) => [...table.types.keys()].filter((name) => Object.hasOwn(row, name))
     for (const alike of groupBy(rows, (row) => JSON.stringify(columnsOf(row))).values()) {
       const columns = columnsOf(alike[0]!)
@@ -151,7 +196,7 @@ export class Mirror {
   }
 
   /** Deletes the changed rows, and returns those to insert. Columns that no query has had are the app's own. */
-  async #withOwnValues(table: LocalTable, changes: RowChange[]): Promise<TextRow[]> {
+  async #withOwnValues(table: LocalTable, changes: RowChange[]): Promise<Arrival[]> {
     const removed = await this.#remove(table, changes)
     const [staying, leaving] = [new Map<RowChange, TextRow>(), new Map<string, TextRow>()]
     for (const [index, { cells, isBlank }] of removed) {
@@ -165,7 +210,11 @@ export class Mirror {
     const returned = await this.own.takeBack(table.name, arriving.map(identityOf))
     return changes
       .filter(({ after }) => after)
-      .map((change) => ({ ...(staying.get(change) ?? returned.get(identityOf(change))), ...change.after }))
+      .map((change) => ({
+        change,
+        own: staying.get(change) ?? returned.get(identityOf(change)),
+        hasStayed: staying.has(change),
+      }))
   }
 
   /** Under a new primary key, a row can have the `RowKey` that another had. That other is found by the `former` key. */

@@ -47,7 +47,7 @@ export class OwnValues {
     }
   }
 
-  /** Leaves out a value that a migration has made invalid, which would otherwise stop every write of the store. */
+  /** Leaves out a value that its column's type no longer takes. */
   async takeBack(localName: string, keys: readonly string[]): Promise<Map<string, TextRow>> {
     const sql = `DELETE FROM ${this.#table} own WHERE key = ANY ($1::text[]) AND owner IN ($2, '') RETURNING key,
       (SELECT json_object_agg(attname, value) FROM jsonb_to_recordset(cells) cell(name text, number int, value text)
