@@ -1,11 +1,12 @@
 // The client as an app sees it. docs/client.md is the manual.
 
-import type { Comparer } from "./comparison.js"
-import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
-import type { DeviceStore } from "./device/attachment.js"
+import type { Delta, QueryKey, RowKey } from "./delta.js"
+import type { NamedQuery, ProxiedQuery, Row, TableQuery } from "./query-options.js"
+import type { Comparer } from "./replies.js"
 import type { Checked, KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
+import type { DeviceStore, Store } from "./store.js"
 
-export type Row = Readonly<Record<string, unknown>>
+export * from "./query-options.js"
 
 /**
  * - `loading`: the result is not known. `rows` is empty, which says nothing about the result.
@@ -13,10 +14,11 @@ export type Row = Readonly<Record<string, unknown>>
  * - `behind`: `rows` is the result at the client's position, but that may be old, as when the client is offline.
  * - `error`: the query was refused, and `rows` is empty.
  *
- * Only a query that is `local` has these, in place of `loading`. Their rows are not exact, and may disagree with other queries'.
+ * Only a query that is `local` has these, in place of `loading` or of an `error` that may pass. Their rows are not exact, and may disagree with other queries'.
  *
  * - `cached`: `rows` are those that the query had when it was last open.
- * - `partial`: `rows` are those of other queries that belong in this one. Any number may be missing.
+ * - `partial`: `rows` are those of other queries that belong in this one, or its own without some that have been seen to
+ *   leave. Any number may be missing.
  */
 export type Status = "loading" | "live" | "behind" | "error" | "cached" | "partial"
 
@@ -24,8 +26,6 @@ export type Status = "loading" | "live" | "behind" | "error" | "cached" | "parti
 export type ClientStatus = "idle" | "connecting" | "live" | "behind" | "closed"
 
 export type Transport = "websocket" | "sse" | "poll"
-
-export type Value = string | number | bigint | boolean | Date | readonly (Value | null)[]
 
 export type Parsers = Readonly<Record<string, (text: string) => unknown>>
 
@@ -63,60 +63,6 @@ export interface ClientOptions {
   onError?: (error: unknown) => void
 }
 
-export interface QueryOptions {
-  /** Replaces the client's `raw` for this query. */
-  raw?: boolean
-  /** Replaces the client's `patience` for this query, and can be `Infinity`. Among equal queries the largest counts. */
-  patience?: number
-  /** Shows rows from the device until the engine's have come, as `cached` or `partial`. The client needs `createCache`. */
-  local?: boolean
-}
-
-/** Which rows a query has. With a named shape, it chooses among that shape's rows. */
-export interface Narrowing {
-  where?: string
-  /** The values of `$1`, `$2` and so on in `where`. */
-  values?: readonly Value[]
-  /** It needs a `limit`, and a `limit` needs it. */
-  orderBy?: string
-  limit?: number
-}
-
-/** Makes a query an aggregate, whose rows are the groups, in the order of `groupBy`. It takes no `orderBy` or `limit`. */
-export interface Grouping {
-  /** Columns, or expressions with names, as in `date(created_at) AS day`. Without any there is always one row. */
-  groupBy?: readonly string[]
-  /** `count`, `sum`, `avg`, `min` or `max` for each further column, as in `{ n: "count(*)" }`. */
-  select?: Readonly<Record<string, string>>
-}
-
-/** Chooses among each parent's related rows. Here `orderBy` needs no `limit`. */
-export interface Included extends Narrowing {
-  include?: Include
-}
-
-/** Relations by the names that the file of shapes gives them. Each row gets a property of that name. */
-export type Include = Readonly<Record<string, boolean | Included | undefined>>
-
-export interface NamedQuery extends QueryOptions, Narrowing, Grouping {
-  /** The named shape's `request` values. */
-  params?: Readonly<Record<string, Value>>
-  include?: Include
-}
-
-/** A query that the app's own proxy defines. The proxy must pass on tickets. */
-export interface ProxiedQuery extends QueryOptions {
-  url: string
-  /** They are added to the URL. */
-  params?: Readonly<Record<string, Value>>
-}
-
-/** It needs the `secret`, if the engine has one. */
-export interface TableQuery extends QueryOptions, Narrowing, Grouping {
-  table: string
-  columns?: string | readonly string[]
-}
-
 /** It is replaced whenever any of it changes, and is otherwise the same object. */
 export interface Snapshot<T = Row> {
   readonly status: Status
@@ -124,7 +70,7 @@ export interface Snapshot<T = Row> {
   readonly rows: readonly T[]
   /** The key of each of `rows`. */
   readonly keys: readonly RowKey[]
-  /** Why the status is `error`, or why the last attempt to load failed if it is `loading`. */
+  /** Why the status is `error`, why the last attempt to load failed, or why the engine keeps refusing the token if it is `behind`. */
   readonly error?: Error
 }
 
@@ -174,7 +120,10 @@ export interface Client {
   state(): Delta
   /** A row with the parsed columns of all the queries that hold it. */
   get<T = Row>(key: RowKey): T | undefined
-  /** Asks for the token and all tickets again, and retries queries that failed. Call it when the user signs in or out. */
+  /**
+   * Asks for the token and all tickets again, and retries queries that failed. Call it when the user signs in or out. It
+   * resolves when the store has none of a former user's rows, and rejects if it may have some.
+   */
   refresh(): Promise<void>
   /** Disconnects, and makes no request until `resume`. Queries keep their rows, and writes wait. */
   pause(): void

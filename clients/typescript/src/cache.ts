@@ -1,8 +1,10 @@
 // Lets a user move around offline. docs/offline.md is the manual.
 //
-//   cache/queries.ts   when a query is kept, shown, checked and dropped
-//   cache/kept.ts      the closed queries of one user, on the device
-//   cache/answers.ts   rows for a query that has none from the engine
+//   cache/queries.ts              when a query is kept, shown and dropped
+//   cache/checks.ts               when the engine checks it
+//   cache/kept.ts                 the closed queries of one user, on the device
+//   cache/departures.ts           which of their rows have been seen to leave
+//   cache/answers.ts, states.ts   rows for a query that has none from the engine
 
 import type { Client, NamedQuery, ProxiedQuery, TableQuery } from "./api.js"
 import { CachedQueries } from "./cache/queries.js"

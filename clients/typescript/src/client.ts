@@ -12,8 +12,8 @@ import type {
   TableQuery,
 } from "./api.js"
 import { Core, type Event } from "./core.js"
-import type { Delta, QueryKey, RowKey, Store } from "./delta.js"
-import type { Attachment } from "./device/attachment.js"
+import type { Delta, QueryKey, RowKey } from "./delta.js"
+import type { Attachment, DeviceStore } from "./device/attachment.js"
 import { isPersonal, keyOf } from "./keys.js"
 import { Network } from "./network.js"
 import { Ownership } from "./ownership.js"
@@ -22,6 +22,7 @@ import { type Host, LiveQuery, listen } from "./query.js"
 import { isRelationKey } from "./related.js"
 import { Results } from "./results.js"
 import { Saver } from "./saver.js"
+import type { Store } from "./store.js"
 import { MAX_TIME, sleep, type Timer } from "./timing.js"
 
 /** In milliseconds. */
@@ -36,7 +37,7 @@ type Step = Event | (() => void)
 
 export class LiveClient implements Client {
   readonly #options: ClientOptions
-  readonly #core = new Core()
+  readonly #core: Core = new Core((key) => this.#guard(() => this.#host.cache?.closing(key)))
   readonly #network: Network
   readonly #host: Host
   readonly #ownership: Ownership
@@ -79,7 +80,7 @@ export class LiveClient implements Client {
     const { store } = options
     this.#ownership = new Ownership(this.parts(), (verdict) => this.#device?.identify(verdict))
     this.#restored = store && "load" in store ? this.#restore(store) : Promise.resolve()
-    if (store && !("load" in store)) this.#device = store.attach(this.parts())
+    if (store && !("load" in store)) this.#device = (store as DeviceStore).attach(this.parts())
     if (!store) this.#dispatch({ type: "restore", saved: undefined })
   }
 
@@ -288,7 +289,6 @@ export class LiveClient implements Client {
     }
     // A listener has closed the query and opened it again, and the new one may have been seen to be ready.
     if (event.type === "close" && this.#uses.has(event.query)) return
-    if (event.type === "close") this.#guard(() => this.#host.cache?.closing(event.query))
     if (event.type === "restore" && !event.isDisowned) this.#ownership.adopt(event.saved)
     const effects = this.#core.step(event, this.#ownership.label)
     if (event.type === "restore") {
@@ -335,6 +335,7 @@ export class LiveClient implements Client {
   #publish(publication: Publication, isRestored: boolean) {
     const { delta, isCheckpoint } = publication
     this.#host.overlay?.published(delta !== undefined && delta.rows.size + delta.queries.size + delta.members.size > 0)
+    if (delta) this.#guard(() => this.#host.cache?.advanced(delta, publication.changes!))
     this.#ownership.published(publication)
     this.#device?.published(publication)
     if (delta) this.#saver?.add(delta, this.#core.state.results.size === 0)

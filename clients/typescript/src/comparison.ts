@@ -3,12 +3,11 @@
 // It does not matter how old the client's rows are, or whose: one is kept only if the engine has a row with the same hash.
 // If the engine asks for patience, the client compares later. If anything else goes wrong, it makes a plain first sync.
 
-import type { Page } from "./core.js"
 import type { QueryKey, RowKey, Table, TextRow } from "./delta.js"
 import { type Hash, hasher, PARTS, peel, toggle } from "./hashes.js"
 import { isProxied } from "./keys.js"
-import type { Answer } from "./pages.js"
 import { isTransient, type Message } from "./protocol.js"
+import type { Answer, Comparer, Comparison, Page, Post } from "./replies.js"
 import type { State } from "./state.js"
 import { backOff, sleep } from "./timing.js"
 
@@ -30,13 +29,7 @@ interface Held {
   texts: TextRow[]
 }
 
-/** Posts a body with the handle and the offset of the response before. */
-type Post<Result> = (body: string, after?: Page) => Promise<Result | undefined>
-
-/** One attempt at a first sync. It gives a page or a refusal for the core, or nothing if the rows must be downloaded. */
-export type Comparison = (post: Post<Answer>, ended: AbortSignal) => Promise<Answer["event"] | undefined>
-
-export type Comparer = typeof compareRows
+export type { Comparer, Comparison }
 
 /**
  * Our stores bring it along, and a client without one takes it as `compare`, so that the core need not include it.

@@ -137,13 +137,13 @@ export class Connection {
   }
 
   /** Gives up on the link, and tries another after a while. */
-  retry(isCut?: boolean) {
+  retry(isCut?: boolean, refusals?: number) {
     const isSocket = this.#transport === "websocket"
     this.#skipsSocket = this.#isSettled ? this.#transport === "poll" : isSocket
     this.#socketTrial = isSocket && this.#socketTrial ? "failed" : undefined
     if (this.#transport === "poll") this.#wasPollLost = !this.#isOpened
     this.stop(false, isCut)
-    this.#openIn(backOff(this.#failures++))
+    this.#openIn(backOff(this.#failures++, refusals))
   }
 
   /** The network has changed, or the client has been paused or resumed. */

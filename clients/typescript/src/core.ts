@@ -8,36 +8,27 @@
 //   3. State changes only in synchronous handlers. The client never waits for a listener.
 //   4. Rows and cursor leave as one value, a delta.
 //   5. Only the core says what is ready.
+//
+// A user loses rows only by a change of user or by a *verdict*: a refusal by the engine or the app's proxy, which has
+// accepted the credentials and does not ask for a later attempt. Every other refusal is an outage.
 
 import { Groups, moreSpare } from "./aggregates.js"
 import { QueryError, type Status } from "./api.js"
-import type { Comparison } from "./comparison.js"
 import type { Column, Delta, Label, QueryKey, Relation, ResumeToken, RowKey, SavedQuery, Table } from "./delta.js"
 import { copyOf, seedOf, startOf } from "./growth.js"
 import { isPersonal, isProxied } from "./keys.js"
-import type { CheckpointFrame, Cursor, EndedFrame, Message, NodeFrame, Schema } from "./protocol.js"
+import type { CheckpointFrame, Cursor, Message, NodeFrame, Schema } from "./protocol.js"
 import { describe, isTransient, MAX_CUTS, MAX_DENIALS, MAX_SHAPES, refusesOffset } from "./protocol.js"
 import { isRelationKey, keysOfWholeQueries, resultKeys } from "./related.js"
+import type { Comparison, Page, Refusal, Reply } from "./replies.js"
 import { type Advance, type Changes, type Edit, State } from "./state.js"
-
-/** A whole response to a `fetch` effect. */
-export interface Page {
-  handle: string
-  offset: string
-  schema: Schema
-  messages: Message[]
-  isUpToDate: boolean
-  /** It takes the place of the messages in the answer to a comparison, which the core is never given. */
-  comparison?: { table: string; more: boolean }
-}
-
-type Refusal = Omit<EndedFrame, "type">
 
 /** What another client has published, or has saved on the device. Without `changes`, this one has lost track of it. */
 interface Copy {
   changes?: Changes
   resume?: ResumeToken
   isLive?: boolean
+  denial?: QueryError
   isCheckpoint?: boolean
 }
 
@@ -57,11 +48,9 @@ export type Event =
   | { type: "retry" }
   /** The app says that its user may have changed. */
   | { type: "refresh" }
-  | { type: "page"; id: number; page: Page }
+  | Reply
   /** In place of a first page: the query as it was when it was last closed. */
   | { type: "kept"; id: number; state: State }
-  /** What a request got in place of a page. The status is 503 if there was no response. */
-  | ({ type: "refused" } & Refusal)
   /** The proxy will give no new ticket. */
   | ({ type: "revoked" } & Refusal)
   | NodeFrame
@@ -97,7 +86,7 @@ export type Effect =
   /** The life has ended. */
   | { type: "end"; id: number; isOnChannel: boolean }
   /** The link must be dropped before any more of its frames are passed on. */
-  | { type: "reconnect" }
+  | { type: "reconnect"; refusals?: number }
   /** A shape's ticket has expired, or belongs to another user than its handle does. */
   | { type: "renew"; id?: number }
   /** Nothing is published until these queries have caught up, or `impatient` names them. It replaces the last. */
@@ -150,6 +139,8 @@ interface QueryRecord {
   failures: number
   /** How often in a row it has been refused. Its status is `error` meanwhile, although a life may be trying again. */
   refusals?: number
+  /** Whether the last of those was a verdict. */
+  isLost?: boolean
   wasUnauthorized?: boolean
   /**
    * Its proxy has given it a sign-in page or a maintenance page. It may only resume, for which the engine checks that it is
@@ -168,7 +159,16 @@ interface QueryRecord {
 const MAX_RESUMES = 3
 /** The same for a member that waits for a ticket. It outlasts a restart of the app's proxy. */
 const MAX_TICKET_RESUMES = 20
-const UNTROUBLED = { failures: 0, refusals: 0, error: undefined, wasUnauthorized: false, wasDiverted: false }
+/** The pause after a refused token doubles until it is that after so many refusals of a query, which is 8 to 16 s. */
+const MAX_TOKEN_PAUSE = 8
+const UNTROUBLED = {
+  failures: 0,
+  refusals: 0,
+  isLost: false,
+  error: undefined,
+  wasUnauthorized: false,
+  wasDiverted: false,
+}
 const UNKNOWN_ORDER = "."
 const NO_SORT_KEYS = 'this collation has no exact sort keys: add COLLATE "C" or sharedview.unicode'
 
@@ -187,6 +187,13 @@ export class Core {
   #isCurrent = false
   #awaited: QueryKey[] = []
   #hasNewCheckpoint = false
+  /** Why the engine keeps refusing the token. Queries keep their rows meanwhile, as they do offline. */
+  #denial?: QueryError
+  /** Whether it has refused the token since the last checkpoint. */
+  declare isDenied?: boolean
+
+  /** `keep` may copy a query's rows, which are about to be withdrawn although the user has not lost them. */
+  constructor(private readonly keep?: (key: QueryKey) => void) {}
 
   step(event: Event, label: Label): Effect[] {
     this.#handle(event)
@@ -206,11 +213,11 @@ export class Core {
   }
 
   error(key: QueryKey): QueryError | undefined {
-    return this.state.results.has(key) ? undefined : this.#queries.get(key)?.error
+    return this.state.results.has(key) ? this.#denial : this.#queries.get(key)?.error
   }
 
   /** A tab that follows notes in them why the tab that leads has no result. */
-  get queries(): ReadonlyMap<QueryKey, Pick<QueryRecord, "error" | "refusals" | "comparison" | "wasSought">> {
+  get queries(): ReadonlyMap<QueryKey, Omit<QueryRecord, "life">> {
     return this.#queries
   }
 
@@ -246,13 +253,14 @@ export class Core {
     else if (event.type === "rejected") this.#reject(event.error)
     else if (event.type === "revoked" && life) this.#fail(life.query, errorOf(event), !isVerdict(event))
     else if (event.type === "impatient") {
-      for (const key of event.queries) if (this.#awaited.includes(key)) this.#withdrawn.add(key)
+      for (const key of event.queries) if (this.#awaited.includes(key)) this.#suspend(key)
     }
   }
 
   #restore(saved: Delta | undefined, isDisowned?: boolean) {
     this.#cursor = {}
     this.#isCurrent = false
+    this.#denial = this.isDenied = undefined
     for (const key of this.#queries.keys()) this.#queries.set(key, { key, failures: 0 })
     if (saved || this.state.results.size > 0) {
       const isWhole = !saved || this.state.restore(saved)
@@ -292,6 +300,7 @@ export class Core {
     for (const key of this.#queries.keys()) this.#queries.set(key, { key, failures: 0 })
     this.#isRestored = false
     this.#hasNewCheckpoint = false
+    this.#resumes = 0
     this.#awaited = []
     this.#effects.push({ type: "hold", queries: [] })
     if (!isNewUser) return this.#copy({})
@@ -300,8 +309,9 @@ export class Core {
     this.#copy({ changes: this.#takeWithdrawn(), resume: { ...this.state.resume, user: undefined } })
   }
 
-  #copy({ changes = new Map(), resume = this.state.resume, isLive = false, isCheckpoint = false }: Copy) {
+  #copy({ changes = new Map(), resume = this.state.resume, isLive = false, isCheckpoint = false, denial }: Copy) {
     this.#isCurrent = isLive
+    this.#denial = denial
     this.#apply(changes, resume, isCheckpoint)
   }
 
@@ -325,6 +335,12 @@ export class Core {
     const query = this.#queries.get(key)
     if (query) this.#end(query)
     this.#queries.delete(key)
+    this.#suspend(key)
+  }
+
+  /** Withdraws rows that the user has not lost. */
+  #suspend(key: QueryKey) {
+    this.keep?.(key)
     this.#withdrawn.add(key)
   }
 
@@ -349,6 +365,8 @@ export class Core {
 
   /** Withdraws some queries, and begins them as if they were new. */
   #restart(isChosen: (query: QueryRecord) => unknown) {
+    // The token may have changed, so the channel does not wait out its long pause.
+    if (this.#resumes > 1) this.#effects.push({ type: "reconnect" })
     for (const query of this.#queries.values()) {
       if (!isChosen(query)) continue
       this.#withdrawn.add(query.key)
@@ -369,7 +387,7 @@ export class Core {
     this.#end(query)
     if (!this.#isRestored) return
     if (this.#lives.size < MAX_SHAPES) this.#fetch(this.#newLife(query, start))
-    else this.#fail(query, new QueryError("a client can have at most 1,000 queries", 400))
+    else this.#fail(query, new QueryError("a client can have at most 1,000 queries", 400), false, false)
   }
 
   #end(query: QueryRecord) {
@@ -381,12 +399,16 @@ export class Core {
   }
 
   /** A refusal `mayPass` if a deploy could end it, of which nothing tells the client. The query then keeps asking, seldom. */
-  #fail(query: QueryRecord, error: QueryError, mayPass?: boolean) {
+  #fail(query: QueryRecord, error: QueryError, mayPass?: boolean, isLost = !mayPass) {
     const { life } = query
     this.#end(query)
     if (error.message !== query.error?.message) query.error = error
     query.refusals = (query.refusals ?? 0) + 1
-    this.#withdrawn.add(query.key)
+    query.isLost = isLost
+    if (isLost) this.#withdrawn.add(query.key)
+    else this.#suspend(query.key)
+    // Its kept rows may resume once the refusal has passed.
+    if (error.status > 400) query.wasSought = false
     if (mayPass && !query.wasDiverted) this.#begin(query)
     else if (mayPass && life?.parts[0]) this.#rejoin(life)
     else query.comparison = undefined
@@ -485,6 +507,7 @@ export class Core {
     this.#hasNewCheckpoint = true
     this.#isCurrent = !behind
     this.#resumes = 0
+    this.#denial = this.isDenied = undefined
   }
 
   /** A query leaves the channel, and catches up by itself, with a copy of its rows. A member does so from the cursor. */
@@ -517,9 +540,12 @@ export class Core {
     } else if (!isTransient(status) && !isBrief && (status !== 401 || (!isEnded && query.wasUnauthorized))) {
       // The engine marks a first sync's refusal if it may pass. Any other is a proxy's verdict, or has cost a read of rows.
       const wasServed = wasMember || (life.offset !== "-1" && !query.refusals && !isDenial(status))
-      this.#fail(query, error, wasServed || isGateways || status === 404 || "retry-after" in headers)
+      const isOutage = isGateways || "retry-after" in headers
+      // The engine's 401 is about the token, and a 400 that ends a stream is a verdict only if a first sync gets it too.
+      const isLost = !isOutage && (status === 401 ? isProxied(query.key) : status > 400 || !wasServed)
+      this.#fail(query, error, wasServed || isOutage || status === 404, isLost)
     } else if (isEnded && wasMember) {
-      this.#resumeWithout(life, status)
+      this.#resumeWithout(life, error)
     } else {
       // A 401 may only mean that the token expired on its way.
       query.wasUnauthorized ||= status === 401 && !isEnded
@@ -536,17 +562,26 @@ export class Core {
   }
 
   /** A member has ended for a reason that another node or a new token may cure. The cursor has not moved without it. */
-  #resumeWithout({ id, query }: Life, status: number) {
-    if (status === 401) this.#effects.push({ type: "renew", id })
-    const most = status === 401 ? MAX_TICKET_RESUMES : MAX_RESUMES
-    // Each link brings a new token, so this one will not do. A ticket is only ever refused by its proxy.
-    if (status === 401 && this.#resumes > 0 && !isProxied(query.key)) {
+  #resumeWithout({ id, query }: Life, error: QueryError) {
+    const isDenied = error.status === 401
+    if (isDenied) this.#effects.push({ type: "renew", id })
+    // Each link brings a new token, for which all queries wait. A ticket is only ever refused by its proxy.
+    const isForToken = isDenied && !isProxied(query.key)
+    // With no token, the user had a cookie or the server a secret, and has it no longer.
+    if (isForToken && !this.#user && this.#resumes > 0) {
       this.#withdrawn.add(query.key)
       this.#refetch(query)
-    } else if (this.#resumes < most || this.#onChannel().every(({ stage }) => stage === OUT)) {
-      this.#resumes++
+    } else if (
+      isForToken ||
+      this.#resumes < (isDenied ? MAX_TICKET_RESUMES : MAX_RESUMES) ||
+      this.#onChannel().every(({ stage }) => stage === OUT)
+    ) {
+      this.isDenied = isForToken
+      // By then the token is not merely being renewed.
+      if (++this.#resumes > MAX_RESUMES && isForToken) this.#denial ??= error
+      const refusals = isForToken ? Math.min(2 ** this.#resumes / 4, MAX_TOKEN_PAUSE) | 0 : 0
       this.#disconnect(false)
-      this.#effects.push({ type: "reconnect" })
+      this.#effects.push({ type: "reconnect", refusals })
     }
   }
 

@@ -1,9 +1,6 @@
 // What leaves the client: rows and the place from which to resume, as one value. It is plain data, which
 // `structuredClone` can copy.
 
-import type { Comparer } from "./comparison.js"
-import type { Records } from "./device/records.js"
-
 /** Names a row among those of all tables. It is opaque. */
 export type RowKey = string
 
@@ -45,7 +42,7 @@ export interface Rule {
   readonly params?: Readonly<Record<string, string>>
   /** The columns in which all its rows have one value. */
   readonly fixed?: readonly string[]
-  /** Whether `where` has every use of the values that the request gives. */
+  /** Whether `where` has every use of the values that the request gives. A relation that takes none lacks it. */
   readonly has_request?: boolean
   readonly order_by?: string
   readonly limit?: number
@@ -120,30 +117,6 @@ export interface Delta {
    * `null`. A sort key is opaque, and is empty if the query has no order.
    */
   readonly members: ReadonlyMap<QueryKey, ReadonlyMap<RowKey, string | null>>
-}
-
-/** Keeps a client's state, so that a later client can show it at once and fetch only what it missed. */
-export interface Store {
-  /** The default of the client's `patience`. It is `Infinity` if the store's readers cannot see that a query is loading. */
-  readonly patience?: number
-  /** Where pending writes are kept. Without it, a reload loses them. */
-  readonly records?: Records
-  /** The default of the client's `compare`. */
-  readonly compare?: Comparer
-  /** Returns the sum of all that was written, as a delta whose `after` is 0, or nothing if the store is empty. */
-  load(): Promise<Delta | undefined>
-  /**
-   * Writes all of the delta in one transaction, or fails and writes none of it. It must fail unless the saved `seq`,
-   * which is 0 in an empty store, equals `delta.after`. The client makes one call at a time, merges the deltas that
-   * wait meanwhile, and tries again after a failure. If the error has `mayHaveWritten`, it replaces the whole state.
-   */
-  write(delta: Delta): Promise<void>
-  /**
-   * Loads, and writes what `next` makes of that, in one transaction. Without it, another client can get in between. It may
-   * be called while a write is under way, and must then run after that. With `isErasure`, the app has asked that nothing
-   * of its user's remain.
-   */
-  replace?(next: (saved: Delta | undefined) => Delta, isErasure?: boolean): Promise<void>
 }
 
 /** Adds up consecutive deltas, in time that is in proportion to the one that is added. */

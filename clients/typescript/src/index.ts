@@ -6,7 +6,7 @@
 //   owner.ts, ownership.ts             whose rows and writes they are
 //   connection.ts, transports.ts       the channel
 //   reachability.ts                    pauses, and a network that has been away
-//   delta.ts, saver.ts                 what a store is given, and when
+//   delta.ts, store.ts, saver.ts       what a store is given, and when
 
 import type { Client, ClientOptions } from "./api.js"
 import { LiveClient } from "./client.js"
@@ -14,11 +14,8 @@ import { LiveClient } from "./client.js"
 export * from "./api.js"
 export * from "./delta.js"
 export { dehydrate } from "./hydration.js"
-export type { Checked, KeyOf, OptionsOf, ParamsOf, ResultOf, RowOf, ShapeName } from "./shapes.js"
-
-/** The app's named shapes, by name. The file that `sharedview types` prints adds them. */
-// biome-ignore lint/suspicious/noEmptyInterface: only an interface can be added to.
-export interface Shapes {}
+export type { Checked, KeyOf, OptionsOf, ParamsOf, ResultOf, RowOf, ShapeName, Shapes } from "./shapes.js"
+export type { Store } from "./store.js"
 
 /** Makes a client. It connects when it has a query, and disconnects when it has none. */
 export function createClient(options: ClientOptions): Client {

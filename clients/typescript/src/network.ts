@@ -4,12 +4,14 @@ import type { ClientOptions } from "./api.js"
 import { Connection } from "./connection.js"
 import type { Core, Effect, Entry, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
+import { claimsOf } from "./identity.js"
 import { isPersonal, isProxied, urlOf, withParameters } from "./keys.js"
 import { kindOf, suitsChannel } from "./openings.js"
-import { type Answer, type Asker, ask, type Fetch, refusal } from "./pages.js"
+import { type Asker, ask, type Fetch, refusal } from "./pages.js"
 import { isTransient, openFrames, type ShapeEntry } from "./protocol.js"
 import type { QueryCache } from "./query.js"
 import { Reachability } from "./reachability.js"
+import type { Answer } from "./replies.js"
 import { backOff, RetryBudget, sleep, type Timer } from "./timing.js"
 import { Token } from "./token.js"
 
@@ -138,7 +140,7 @@ export class Network {
       if (this.#lives.size === 0) this.#connection.stop()
       else if (isOnChannel) this.#connection.send({ type: "remove", id: effect.id })
     } else if (effect.type === "reconnect") {
-      this.#connection.retry()
+      this.#connection.retry(false, effect.refusals)
     } else if (effect.type === "renew") {
       for (const life of this.#ticketed()) if (life.id === (effect.id ?? life.id)) void this.#renew(life)
     }
@@ -326,7 +328,7 @@ export class Network {
     })
     // The app's own `fetch` may take a relative URL where there is no page.
     if (!this.#options.fetch && !resolve(url)) return refusal(id, 400, `${urlOf(query)} is not a whole URL`)
-    const era = this.#era
+    const [era, { text }] = [this.#era, this.token]
     const answer = await ask(this.#fetch, this.reachability, life, url, init)
     if (!answer) return this.#ask(life, place, given)
     if (era !== this.#era && isProxied(query)) {
@@ -336,7 +338,12 @@ export class Network {
       return renewal?.event.type === "page" ? answer : renewal
     }
     if (answer.event.type === "page") this.#retries.refill()
-    else life.hasFailed = "true"
+    else {
+      life.hasFailed = "true"
+      // A proxy that refuses an expired token has said nothing about its user.
+      if (answer.event.status === 401 && (claimsOf(text)?.exp ?? Infinity) * 1000 < Date.now())
+        answer.event.headers["retry-after"] = "0"
+    }
     life.retryAfter = answer.retryAfter
     if (answer.ticket && isProxied(query)) {
       life.ticket = answer.ticket
@@ -363,7 +370,11 @@ export class Network {
       const { event, ticket } = answer
       if (event.type === "page") {
         if (this.#core.isOnChannel(life.id)) this.#connection.send({ type: "token", token: ticket!, ids: [life.id] })
-      } else if (isTransient(event.status) || event.status === 409 || (event.status === 401 && failures === 0)) {
+      } else if (
+        isTransient(event.status) ||
+        event.status === 409 ||
+        (event.status === 401 && (failures === 0 || event.headers["retry-after"]))
+      ) {
         this.#renewIn(life, (answer.retryAfter ?? 0) + backOff(failures + 1), failures + 1)
       } else {
         this.#dispatch({ ...event, type: "revoked" })

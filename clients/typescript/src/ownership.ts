@@ -2,9 +2,9 @@
 // React all go by it.
 
 import type { Core, Event } from "./core.js"
-import type { Delta, Label, QueryKey, ResumeToken } from "./delta.js"
+import type { Delta, Label } from "./delta.js"
 import { isPersonal } from "./keys.js"
-import { disowns, judge, NOBODY, type Owner, type Verdict, vouchesFor } from "./owner.js"
+import { disowns, judge, NOBODY, type Owner, type Verdict } from "./owner.js"
 import type { Timer } from "./timing.js"
 import type { Token } from "./token.js"
 
@@ -109,12 +109,6 @@ export class Ownership {
   disowns(label: Label): boolean {
     this.identify()
     return disowns(this.#owner, label, this.#client.token)
-  }
-
-  /** Whether a query's rows from another position may be shown. */
-  vouchesFor(key: QueryKey, label: ResumeToken): boolean {
-    const { results, resume } = this.#client.core.state
-    return !this.isInDoubt && vouchesFor(this.#owner, label, isPersonal(key), results.size > 0 ? resume : undefined)
   }
 
   /** The core is about to go on from these rows, or else from any that it has copied. It drops another user's itself. */

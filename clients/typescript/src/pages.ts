@@ -1,20 +1,13 @@
 // Requests over HTTP. The core is given a whole response or a refusal, and never a part.
 
-import type { Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
 import { isProxied } from "./keys.js"
 import { MAX_CUTS } from "./protocol.js"
 import type { Reachability } from "./reachability.js"
+import type { Answer } from "./replies.js"
 import type { Timer } from "./timing.js"
 
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>
-
-export interface Answer {
-  event: Extract<Event, { type: "page" | "refused" }>
-  ticket?: string | null
-  /** How many milliseconds to wait before asking again. */
-  retryAfter?: number
-}
 
 /** The life for which a request is made. */
 export interface Asker {

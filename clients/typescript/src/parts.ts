@@ -3,13 +3,27 @@
 import type { ClientOptions } from "./api.js"
 import type { Core, Effect, Event } from "./core.js"
 import type { QueryKey } from "./delta.js"
-import type { Session } from "./device/session.js"
+import type { Records } from "./device/records.js"
 import type { Network } from "./network.js"
 import type { Ownership } from "./ownership.js"
 import type { Host } from "./query.js"
 import type { Token } from "./token.js"
 
 export type Publication = Extract<Effect, { type: "publish" }>
+
+/** One user's part of a device's store. device/session.ts describes its members. */
+export interface UserStore {
+  readonly owner: string
+  readonly user?: string
+  readonly records: Records
+  readonly isErased: boolean
+  readonly isWriting: boolean
+  readonly client: Pick<ClientParts, "report">
+  admits(user: string | undefined): boolean
+  awaitBeforeErasing(writing: Promise<unknown>): void
+  writeRows(): Promise<void>
+  swept(): Promise<void>
+}
 
 export interface ClientParts {
   readonly options: ClientOptions
@@ -24,7 +38,7 @@ export interface ClientParts {
   /** The queries that are open, each with its patience. */
   open(): Map<QueryKey, number>
   /** That of the user whose rows the device's store has for this client, if it has such a store and knows its user. */
-  session(): Session | undefined
+  session(): UserStore | undefined
   /** The client's `refresh`, without telling other tabs. */
   refresh(): Promise<void>
 }

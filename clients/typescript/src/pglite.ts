@@ -5,13 +5,14 @@
 
 import type { PGliteInterface } from "@electric-sql/pglite"
 import { compareRows } from "./comparison.js"
-import type { Delta, RowChange, Store, Table } from "./delta.js"
+import type { Delta, RowChange, Table } from "./delta.js"
 import { Mirror, quote } from "./pglite/mirror.js"
 import { OwnValues } from "./pglite/own-values.js"
 import { pgliteRecords } from "./pglite/records.js"
 import { SavedState } from "./pglite/saved-state.js"
 import { Succession } from "./pglite/succession.js"
 import { type Statements, transactionsOf } from "./pglite/transactions.js"
+import type { Store } from "./store.js"
 
 export interface PGliteStoreOptions {
   /**

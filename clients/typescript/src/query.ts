@@ -2,16 +2,19 @@
 
 import type { Query, Row, Snapshot, Status } from "./api.js"
 import type { Core } from "./core.js"
-import type { QueryKey } from "./delta.js"
+import type { Delta, QueryKey } from "./delta.js"
 import { limitOf, withLimit } from "./keys.js"
 import { Nest, resultKeys } from "./related.js"
 import type { Results, Rows } from "./results.js"
-import type { Result, State } from "./state.js"
+import type { Changes, Result, State } from "./state.js"
 
 const NO_ROWS: Rows = { rows: Object.freeze([]), keys: Object.freeze([]), sources: [] }
 
 /** All that a query needs of an overlay to give a snapshot. */
-export type Guesses = Pick<Overlay, "hasGuesses" | "rowsOf" | "isLoading">
+export type Guesses = Pick<Overlay, "hasGuesses" | "rowsOf" | "isLoading"> & {
+  /** How many of them are of writes that have been confirmed. */
+  readonly confirmed?: number
+}
 
 /** Lays pending writes over the published state. It is only a type, so an app that has no writes bundles none of that. */
 export interface Overlay {
@@ -25,8 +28,6 @@ export interface Overlay {
   rowsOf(key: QueryKey, isRaw: boolean, confirmed: Rows): Rows
   /** Lays over a state that never changes the writes that it is known to lack, even once they are confirmed. */
   over(state: State, results: Results): Guesses
-  /** Lays all the pending guesses over a state that is not exact. */
-  guessedOn(state: State, results: Results): Overlay["rowsOf"]
   /** It is called before any listener is. */
   published(haveRowsChanged: boolean): void
   /** The user may have changed, which is known when the app's `token` has answered. */
@@ -44,8 +45,10 @@ export interface QueryCache {
   readonly isInUse: boolean
   /** Rows for a query that has none from the engine. The result is the same object for as long as they are. */
   answer(key: QueryKey, isRaw: boolean): LocalRows | undefined
-  /** The query's last use has ended, and the core has yet to hear of that. */
+  /** The query's rows are about to leave the published state, although its user has not lost them. */
   closing(key: QueryKey): void
+  /** The published state has changed, and the overlay knows. */
+  advanced(delta: Delta, changes: Changes): void
   /** The state from which a query can resume. It returns no promise if there is known to be none. */
   recall(key: QueryKey): Promise<State | undefined> | undefined
   /** It is called before any listener is. */
@@ -140,8 +143,7 @@ export class LiveQuery implements Query {
   }
 
   get #local(): LocalRows | undefined {
-    const isWanted = this.#isLocal && !this.#closed && this.#host.core.status(this.key) === "loading"
-    return isWanted ? this.#host.cache?.answer(this.key, this.#isRaw) : undefined
+    return this.#isLocal && !this.#closed ? this.#host.cache?.answer(this.key, this.#isRaw) : undefined
   }
 
   get #exactStatus(): Status {

@@ -1,7 +1,8 @@
 // Writes deltas to a store, one at a time. Those that wait are merged, so a slow store holds nothing up.
 
-import { type Delta, DeltaSum, type ResumeToken, type RowChange, type Store } from "./delta.js"
+import { type Delta, DeltaSum, type ResumeToken, type RowChange } from "./delta.js"
 import { State } from "./state.js"
+import type { Store } from "./store.js"
 import { backOff, type Timer } from "./timing.js"
 
 const EMPTY: Delta = new State().whole()
@@ -31,7 +32,7 @@ export class Saver {
   #idle?: number
   /** The number of the last state that has lost a row or a column, until the store has lost them too. */
   #lossAt?: number
-  /** What another client had written when this one was shut out. It removes its own user's rows itself. */
+  /** What the store had when this client found it empty, or another's. That one removes its own user's rows itself. */
   #rival?: ResumeToken
 
   constructor(store: Store, state: () => Delta, report: (error: unknown) => void) {
@@ -97,10 +98,9 @@ export class Saver {
     clearTimeout(this.#retry)
     this.#waiting = this.#retry = undefined
     if (!delta) return
-    let isEmptied = false
     const writing = Promise.resolve().then(() =>
       this.#send(delta).catch(async (error) => {
-        isEmptied = await this.#empty(delta)
+        await this.#empty(delta)
         throw error
       }),
     )
@@ -115,7 +115,7 @@ export class Saver {
         this.#write()
       },
       (error) => {
-        if (!isEmptied) this.#waiting = this.#waiting ? delta.add(this.#waiting) : delta
+        this.#waiting = this.#waiting ? delta.add(this.#waiting) : delta
         this.#writing = undefined
         if (!this.#isClosed) this.#retry = setTimeout(() => this.#write(), backOff(this.#failures))
         if (this.#failures++ === 0) this.#report(error)
@@ -146,10 +146,10 @@ export class Saver {
     if (this.#isClosed) throw new Error("the client has been closed")
     await this.#replace((saved) => {
       if (failure && saved.seq === delta.after + this.#lead) throw failure
-      const [{ cursor, user, account }, own, idle] = [saved.resume, delta.resume, this.#idle]
+      const [{ cursor }, own, idle] = [saved.resume, delta.resume, this.#idle]
       if (failure && this.#hasWritten && (cursor || this.#emptyAt < delta.after)) {
         this.#emptyAt = 0
-        this.#idle = user === own.user && account === own.account && +cursor! < +own.cursor! ? saved.seq : undefined
+        this.#idle = isSameUser(saved.resume, own) && +cursor! < +own.cursor! ? saved.seq : undefined
         if (this.#idle !== saved.seq || idle !== saved.seq) throw failure
       }
       if (this.#waiting) delta.add(this.#waiting)
@@ -165,25 +165,22 @@ export class Saver {
    * A store that cannot take a delta, as when a row does not fit its table, may still be able to delete. An empty store is
    * the only exact one without the lost rows. It gets the whole state when it can. Another client's store is left alone.
    */
-  async #empty({ after, resume }: Delta): Promise<boolean> {
-    if (this.#lossAt === undefined || this.#failures < MAX_FAILURES - 1 || this.#isClosed) return false
-    const isRivals = () => this.#rival && this.#rival.user === resume.user && this.#rival.account === resume.account
-    let lead = 0
+  async #empty({ after, resume }: Delta) {
+    if (this.#lossAt === undefined || this.#failures < MAX_FAILURES - 1 || this.#isClosed) return
+    const isSettled = () => this.#rival && (!this.#rival.cursor || isSameUser(this.#rival, resume))
     try {
-      if (isRivals()) throw this.#rival
-      await this.#replace((saved) => {
-        this.#rival = this.#hasWritten && saved.seq !== after + this.#lead ? saved.resume : undefined
-        if (this.#rival) throw this.#rival
-        lead = saved.seq + 1
-        return EMPTY
-      })
+      if (!isSettled()) {
+        await this.#replace((saved) => {
+          this.#rival = this.#hasWritten && saved.seq !== after + this.#lead ? saved.resume : undefined
+          if (this.#rival) throw this.#rival
+          return EMPTY
+        })
+        this.#isUnknown = true
+      }
     } catch {
-      if (isRivals() || (this.#rival && !this.#rival.cursor)) this.#lossAt = undefined
-      return false
+      if (!isSettled()) return
     }
-    ;[this.#lead, this.#emptyAt, this.#lossAt] = [lead, -1, undefined]
-    this.#waiting = new DeltaSum(this.#state())
-    return true
+    this.#lossAt = undefined
   }
 
   async #replace(wholeFor: (saved: Delta) => Delta, isErasure?: boolean) {
@@ -192,6 +189,8 @@ export class Saver {
     await (this.#store.replace?.(next, isErasure) ?? this.#store.write(next(await this.#store.load())))
   }
 }
+
+const isSameUser = (a: ResumeToken, b: ResumeToken) => a.user === b.user && a.account === b.account
 
 const isLoss = ({ before, after }: RowChange) => before && (!after || Object.keys(before).some((it) => !(it in after)))
 

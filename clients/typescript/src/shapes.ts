@@ -1,7 +1,10 @@
 // The types of an app's named shapes. `sharedview types` prints a file that fills `Shapes` in.
 
-import type { Narrowing, QueryOptions, Row, Value } from "./api.js"
-import type { Shapes } from "./index.js"
+import type { Narrowing, QueryOptions, Row, Value } from "./query-options.js"
+
+/** The app's named shapes, by name. The file that `sharedview types` prints adds them. */
+// biome-ignore lint/suspicious/noEmptyInterface: only an interface can be added to.
+export interface Shapes {}
 
 type Part<Name, Key extends string, Otherwise> = Name extends keyof Shapes
   ? Shapes[Name] extends Record<Key, infer Found>

@@ -4,23 +4,47 @@ import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
 import { type CacheOptions, createCache } from "../src/cache.js"
-import { KEPT } from "../src/device/session.js"
+import { KEPT } from "../src/device/records.js"
 import { deviceStore } from "../src/device.js"
 import type { ClientOptions, Narrowing, Query } from "../src/index.js"
 import { filterOf } from "../src/writes/sql.js"
-import { createWrites, type Tables } from "../src/writes.js"
+import { createWrites, type SentWrite, type Tables } from "../src/writes.js"
 import { Browser, scriptWith, type Tab } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
+import { keyOf, type ModelRow, nameOf } from "./model/database.js"
 import { MemoryRecords } from "./model/records.js"
-import { knownStory, story } from "./model/story.js"
+import { story } from "./model/story.js"
 import { tokenOf, World } from "./model/world.js"
 
 const seeds = Array.from({ length: Number(process.env.SEEDS ?? 12) }, (_, at) => Number(process.env.SEED ?? 0) + at)
+const runs = seeds.flatMap((seed) => [false, true].map((isRough) => [seed, isRough] as const))
 const NAMES = ["mine", "others", "mine:0:2", "mine:4:3", "others:2:2", "numbers", "least"]
+const MARK = { "sharedview-refusal": "true" }
 const keptIn = ({ byOwner }: MemoryRecords) => [...byOwner.keys()].filter((owner) => owner.includes(KEPT))
 
-/** Phones and tabs that keep queries, poll, pause, reload and change their user. */
-async function simulate(seed: number, script: string): Promise<Browser["judgedLocal"]> {
+/** Fails if the tab shows from the cache a row that it has seen leave `mine`, and that has not been there since. */
+function judgeDepartures(tab: Tab, { database }: World) {
+  const left = new Map<string, { user: string; position: number }>()
+  tab.client.onDelta(({ members, queries, resume }) => {
+    for (const [key, rows] of members)
+      for (const [row, place] of nameOf(key) === "mine" && queries.get(key) !== null ? rows : [])
+        if (place === null) left.set(row, { user: tab.user!, position: Number(resume.cursor) })
+  })
+  return () => {
+    for (const { key, status, keys } of tab.queries) {
+      if (!/cached|partial/.test(status) || !nameOf(key).startsWith("mine")) continue
+      for (const row of keys) {
+        const { user = "", position = 0 } = left.get(row) ?? {}
+        const hasIt = (_: unknown, later: number) =>
+          database.result({ name: "mine", user }, position + later).some(({ id }) => keyOf("a", id!) === row)
+        assert(user !== tab.user || Array.from({ length: database.head + 1 - position }).some(hasIt), `${row} has left`)
+      }
+    }
+  }
+}
+
+/** Phones and tabs that keep queries, poll, pause, reload and change their user. Rough ones also meet refusals that pass. */
+async function simulate(seed: number, script: string, isRough = false): Promise<Browser["judgedLocal"]> {
   const world = new World(seed)
   const [{ random, engine, clock }, browser] = [world, new Browser(world, script)]
   const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
@@ -28,12 +52,14 @@ async function simulate(seed: number, script: string): Promise<Browser["judgedLo
     const tab = any([...browser.tabs].filter(({ isFrozen }) => !isFrozen))
     return tab && action(tab)
   }
+  const judges = new Map<Tab, () => void>()
   function openTab(user = random(4) ? "ada" : "ben") {
     if (browser.tabs.size >= 1 + (seed % 3)) any(browser.tabs)!.crash()
     const transport = random(3) ? "websocket" : "poll"
     const tab: Tab = browser.open(user, [], { transport, ...(seed % 2 ? { user: () => tab.user } : {}) })
     tab.script.createCache(tab.client, { maxQueries: 5 })
-    tab.query("notes")
+    judges.set(tab, judgeDepartures(tab, world))
+    tab.query(isRough ? "mine" : "notes")
     tab.query(any(NAMES)!, true)
     return tab
   }
@@ -41,6 +67,16 @@ async function simulate(seed: number, script: string): Promise<Browser["judgedLo
     const query = any([...tab.queries].slice(1))
     if (query && random(3) < tab.queries.size - 1) tab.close(query)
     else tab.query(any(NAMES)!, random(4) > 0)
+  }
+  /** Opens a query again just after rows may have left it, before any check. */
+  async function lookAgain(tab: Tab) {
+    const name = any(["mine:0:2", "mine:4:3"])!
+    const query = tab.query(name)
+    await world.run(200)
+    tab.close(query)
+    world.write()
+    await world.run(100, () => true)
+    if (!tab.isFrozen) tab.query(name, true)
   }
   const actions: [number, () => unknown][] = [
     [8, () => world.write()],
@@ -58,6 +94,14 @@ async function simulate(seed: number, script: string): Promise<Browser["judgedLo
     [2, () => any(engine.links)?.cut()],
     [1, () => world.truncate(random(2) ? "a" : "b")],
   ]
+  if (isRough) {
+    actions.push(
+      [12, () => world.write()],
+      [12, inTab(lookAgain)],
+      [3, () => (engine.hasOtherKey = random(3) === 0)],
+      [6, () => any(engine.requests)?.answer(Response.json({ message: "Forbidden" }, { status: 403 }))],
+    )
+  }
   const choices = actions.flatMap(([weight, action]) => Array<() => unknown>(weight).fill(action))
   try {
     world.start()
@@ -67,9 +111,11 @@ async function simulate(seed: number, script: string): Promise<Browser["judgedLo
       await clock.pass(0)
       world.judge()
       for (const tab of browser.tabs) tab.judge()
+      for (const tab of browser.tabs) judges.get(tab)!()
     }
+    engine.hasOtherKey = false
     for (const tab of browser.tabs) tab.wake().client.resume()
-    await browser.agrees(30_000)
+    await browser.agrees(isRough ? 70_000 : 30_000)
     const erased = Array.from(browser.tabs, (tab) => tab.client.close({ erase: true }))
     await world.run(2000)
     await Promise.all(erased)
@@ -84,8 +130,8 @@ async function simulate(seed: number, script: string): Promise<Browser["judgedLo
 
 test("no tab shows, keeps or resumes from a row that was not its user's, and `live` stays exact", async (t) => {
   const [script, judged] = [await scriptWith(), { cached: 0, partial: 0 }]
-  for (const seed of seeds) {
-    const own = await simulate(seed, script).catch((cause) =>
+  for (const [seed, isRough] of runs) {
+    const own = await simulate(seed, script, isRough).catch((cause) =>
       Promise.reject(new Error(`seed ${seed} failed`, { cause })),
     )
     for (const status of ["cached", "partial"] as const) judged[status] += own[status]
@@ -98,19 +144,20 @@ const MUTANTS: Record<string, Patch[]> = {
   "users share kept queries": [
     ["kept.ts", "it.startsWith(this.session.owner + KEPT)", "it.includes(KEPT)"],
     ["kept.ts", "new Ledger(this.session.owner, 0)", "new Ledger(query.owner.split(KEPT)[0], 0)"],
-    ["queries.ts", "state && this.parts.ownership.vouchesFor(key, state.resume)", "state"],
+    ["queries.ts", "query.state && this.#isOwners(query.key, query.state.resume)", "query.state"],
   ],
   "a kept query resumes from the client's position": [
     ["core.ts", "startOf(query.key, state)", "startOf(query.key, Object.assign(state, { resume: this.state.resume }))"],
   ],
-  "kept rows pass for exact": [["answers.ts", 'isCached ? "cached"', 'isCached ? "behind"']],
+  "kept rows pass for exact": [["answers.ts", 'isWhole ? "cached"', 'isWhole ? "behind"']],
+  "rows that have been seen to leave are shown": [["kept.ts", "if (!left) return state!", "return state!"]],
 }
 
 for (const [name, patches] of Object.entries(MUTANTS)) {
   test(`the simulation fails if ${name}`, async (t) => {
     const script = await scriptWith(patches)
-    for (const seed of seeds) {
-      const failure = await simulate(seed, script).then(
+    for (const [seed, isRough] of runs) {
+      const failure = await simulate(seed, script, isRough).then(
         () => undefined,
         (error: Error) => error,
       )
@@ -211,9 +258,7 @@ phoneStory("rows that were revoked meanwhile leave the device at the next connec
   await phone.visit("mine", "mine:2:9", "numbers")
   world.client.pause()
   world.database.commit(({ a }) => a.rows.set("2", { id: "2", owner: "ben", n: "2", note: null }))
-  const { authorize } = world.engine
-  world.engine.authorize = (path, token) =>
-    path?.includes("numbers") ? undefined : authorize.call(world.engine, path, token)
+  world.engine.forbids = ({ name }) => name === "numbers"
   await world.clock.pass(10)
   const { firstSyncs } = world
   world.client.resume()
@@ -423,14 +468,190 @@ tabTest("a query that is being checked is not kept for the next user", async (ta
   assert.deepEqual(keptIn(browser.records), [])
 })
 
-knownStory("a user who is refused everything keeps no closed query", /the rows are still kept/, async (world) => {
-  const phone = new Phone(world)
+phoneStory("a user who is refused everything keeps no closed query", async (phone, world) => {
+  await phone.start()
+  await phone.visit("mine", "numbers")
+  world.engine.forbids = () => true
+  await phone.start()
+  await world.run(5000)
+  assert.deepEqual([world.client.status, keptIn(phone.records)], ["idle", []])
+})
+
+const OUTAGES: Record<string, () => Response> = {
+  "a gateway's 403": () => Response.json({ message: "Forbidden" }, { status: 403 }),
+  "a gateway's block page": () => new Response("<!doctype html>", { status: 403 }),
+  "a refused token": () => Response.json({}, { status: 401, headers: { ...MARK, "retry-after": "0" } }),
+  "a 400 that may pass": () => Response.json({}, { status: 400, headers: { ...MARK, "retry-after": "1" } }),
+}
+for (const [name, response] of Object.entries(OUTAGES)) {
+  phoneStory(`${name} erases no kept query, and leaves its rows on screen`, async (phone, world) => {
+    await phone.start()
+    await phone.visit("mine", "numbers")
+    await phone.start()
+    const query = world.client.query("mine", { local: true })
+    for (let turns = 0; turns < 200; turns++) {
+      for (const request of [...world.engine.requests]) request.answer(response())
+      await world.run(200, () => true)
+    }
+    assert.deepEqual([textOf(query), Boolean(query.error), keptIn(phone.records).length], ["cached 1,2,3,4", true, 2])
+    await world.run(60_000)
+    assert.equal(textOf(query), "live 1,2,3,4")
+  })
+}
+
+phoneStory("an open query that the others cannot wait for is kept", async (phone, world) => {
+  await phone.start()
+  const query = world.client.query("mine", { local: true })
+  await world.run()
+  world.truncate("a")
+  await world.run(5000, () => true)
+  assert.equal(textOf(query), "cached 1,2,3,4")
+  await world.run()
+  assert.deepEqual([textOf(query), keptIn(phone.records)], ["live 2,3,4", []])
+})
+
+for (const how of ["fails", "hangs"]) {
+  phoneStory(`a kept query that ${how} holds up no other's check`, async (phone, world) => {
+    await phone.start()
+    await phone.visit("numbers", "mine")
+    revokeRow2(world)
+    await phone.start()
+    const isBad = ({ pathname }: URL) => pathname.endsWith("numbers")
+    for (let turns = 0; turns < 25; turns++) {
+      for (const request of [...world.engine.requests])
+        if (how === "fails" && isBad(request.url)) request.answer(new Response("", { status: 500 }))
+      await world.run(200, isBad)
+    }
+    world.client.pause()
+    assert.deepEqual([await phone.shows(), keptIn(phone.records).length], ["cached 1,3,4", 2])
+  })
+}
+
+phoneStory("a row that has been seen to leave is not shown, even if no check follows", async (phone, world) => {
   await phone.start()
   await phone.visit("mine")
-  world.engine.authorize = () => undefined
   await phone.start()
-  await world.run(120_000)
+  world.open("mine:2:1")
+  await world.run(1000, ({ search }) => !search.includes("limit"))
+  revokeRow2(world)
+  await world.run(100, () => true)
+  world.client.pause()
+  assert.deepEqual([await phone.shows(), await phone.shows(byId("2"))], ["partial 1,3,4", "partial "])
   await phone.start()
   world.client.pause()
-  assert.notEqual(await phone.shows(), "cached 1,2,3,4", "the rows are still kept")
+  assert.equal(await phone.shows(), "partial 1,3,4")
+})
+
+phoneStory(
+  "a row that has only left a filter is hidden until the next check, with no download",
+  async (phone, world) => {
+    await phone.start()
+    await phone.visit("mine")
+    world.open("mine:2:9")
+    await world.run()
+    const { firstSyncs } = world
+    world.database.commit(({ a }) => (a.rows.get("2")!.n = "0"))
+    await world.run()
+    world.client.pause()
+    assert.deepEqual([await phone.shows(), world.firstSyncs], ["cached 1,2,3,4", firstSyncs])
+  },
+)
+
+phoneStory("a row that leaves one kept query as it resumes is hidden in the others", async (phone, world) => {
+  await phone.start()
+  await phone.visit("mine", "mine:2:9")
+  revokeRow2(world)
+  const query = world.open("mine:2:9")
+  await world.run(200)
+  assert.equal(textOf(query), "live 3,4")
+  world.client.pause()
+  assert.equal(await phone.shows(), "partial 1,3,4")
+})
+
+phoneStory("a row that leaves any live query has the kept ones checked, within a budget", async (phone, world) => {
+  await phone.start()
+  await phone.visit("mine")
+  const checks = () => world.engine.log.filter((it) => typeof it === "string" && it.includes("/mine?")).length
+  async function comeAndGo() {
+    world.database.commit(({ b }) => b.rows.set("20", { id: "20", owner: "ben", n: "0", note: null }))
+    await world.run(100)
+    world.database.commit(({ b }) => b.rows.delete("20"))
+    await world.run(900)
+  }
+  revokeRow2(world)
+  await comeAndGo()
+  assert.equal(await phone.shows(), "cached 1,3,4")
+  for (let seconds = 0; seconds < 120; seconds++) await comeAndGo()
+  const before = checks()
+  for (let seconds = 0; seconds < 50; seconds++) await comeAndGo()
+  assert(checks() - before <= 6, `${checks() - before} checks in 50 s`)
+})
+
+phoneStory("a row that is pushed out of a window causes no check", async (phone, world) => {
+  await phone.start()
+  await phone.visit("mine")
+  world.open("mine:0:2")
+  await world.run()
+  const { length } = world.engine.log
+  world.database.commit(({ a }) => a.rows.set("0", { id: "0", owner: "ada", n: "0", note: null }))
+  await world.run()
+  world.client.pause()
+  assert.deepEqual([world.engine.log.slice(length), await phone.shows()], [[], "cached 1,2,3,4"])
+})
+
+/** Writes that add a row, or a mark to its note. `apply` commits all that have been sent. */
+function writesOf({ client, database }: World) {
+  const sent: (() => void)[] = []
+  const guesses = {
+    add: (tables: Tables, id: string) => tables.insert("mine", { id, owner: "ada", n: "9" }),
+    mark: (tables: Tables, id: string) =>
+      tables.update("mine", { id, note: `${tables.get("mine", { id })?.note ?? ""}!` }),
+  }
+  const commit = ({ writer, number, name, args }: SentWrite) =>
+    database.commit(({ a, writers }) => {
+      const id = args as string
+      writers.rows.set(writer, { id: "0", owner: "ada", writer, number: `${number}`, refusals: "{}" } as ModelRow)
+      a.rows.set(id, name === "add" ? { id, owner: "ada", n: "9", note: null } : { ...a.rows.get(id)!, note: "!" })
+    })
+  const send = (write: SentWrite) =>
+    new Promise<Response>((resolve) =>
+      sent.push(() => {
+        commit(write)
+        resolve(new Response())
+      }),
+    )
+  const apply = () => {
+    for (const it of sent.splice(0)) it()
+  }
+  return { writes: createWrites(client, { guesses, send, organizationClaims: [] }), apply }
+}
+
+phoneStory("a kept query never shows a write twice, wherever the app is killed", async (phone, world) => {
+  await phone.start()
+  const { writes, apply } = writesOf(world)
+  const query = world.open("mine")
+  await world.run()
+  world.queries.clear()
+  writes.run("mark", "1")
+  await world.run()
+  const disks: (typeof phone.records.byOwner)[] = []
+  phone.records.after = () => disks.push(structuredClone(phone.records.byOwner))
+  apply()
+  await world.run(20)
+  query.close()
+  await world.run()
+  phone.records.after = () => {}
+  const shown = new Set<string>()
+  for (const disk of disks) {
+    await world.client.close()
+    phone.records.byOwner.clear()
+    for (const [owner, records] of disk) phone.records.byOwner.set(owner, records)
+    await phone.start()
+    world.client.pause()
+    world.queries.clear()
+    writesOf(world)
+    shown.add(await phone.shows())
+  }
+  shown.delete("loading ")
+  assert.deepEqual([...shown], ["cached 1!,2,3,4"])
 })

@@ -32,6 +32,8 @@ export function seeded(seed: number): (limit: number) => number {
   }
 }
 
+export const MISFIT = new Error("the delta does not fit the store")
+
 /** It keeps copies, as a store on a disk would. */
 export class MemoryStore implements Store {
   saved?: DeltaSum
@@ -39,6 +41,7 @@ export class MemoryStore implements Store {
   /** Runs in each write's transaction. It can wait, or fail. */
   before: (delta: Delta) => unknown = () => {}
   after: (saved: Delta) => void = () => {}
+  rejects?: (delta: Delta) => boolean
 
   async load(): Promise<Delta | undefined> {
     return this.saved && structuredClone({ ...this.saved })
@@ -46,6 +49,7 @@ export class MemoryStore implements Store {
 
   async write(delta: Delta): Promise<void> {
     await this.before(delta)
+    if (this.rejects?.(delta)) throw MISFIT
     assert.equal(delta.after, this.saved?.seq ?? 0, "another writer has been here")
     const copy = structuredClone({ ...delta })
     this.saved = this.saved?.add(copy) ?? new DeltaSum(copy)

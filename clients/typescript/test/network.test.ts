@@ -767,12 +767,47 @@ story("a first sync goes on although a token expires before each of its pages", 
   assert(requests >= 4, "it had only one page")
 })
 
-story("a query whose proxy has refused a ticket comes back when it gives one", async (world) => {
+story("a query keeps its rows while its proxy cannot get a ticket, and is live once it can", async (world) => {
   const query = world.open("mine", { isProxied: true })
   await world.agrees()
   await Promise.all([world.client.refresh(), refuseFor(world, 4, WRONG_SECRET)])
-  assert.equal(query.status, "error")
+  await refuseFor(world, 90, WRONG_SECRET, () => assert.match(query.status, /live|behind/))
   await world.agrees(10_000)
+  assert.equal(world.firstSyncs, 1)
+})
+
+for (const isProxied of [false, true]) {
+  story(`a token that has expired costs ${isProxied ? "a proxy's query" : "a named shape"} no row`, async (world) => {
+    let token = tokenOf("ada", { exp: Date.now() / 1000 + 10 })
+    world.start({ token: () => token })
+    const query = world.open("mine", { isProxied })
+    await world.agrees()
+    query.subscribe(({ status }) => assert.match(status, /live|behind/))
+    world.client.pause()
+    await world.clock.pass(2 * TICKET_LIFETIME)
+    world.client.resume()
+    await world.run(3000)
+    assert.deepEqual([query.status, query.error], ["behind", undefined])
+    token = tokenOf("ada")
+    await world.agrees(5000)
+    assert.equal(world.firstSyncs, 1)
+  })
+}
+
+story("a token that keeps being refused is told and tried seldom, and the rows stay", async (world) => {
+  const [query] = await follow(world, "mine", "others")
+  const { size } = world.store.saved!.rows
+  world.engine.hasOtherKey = true
+  linkOf(world).cut()
+  await world.run(20_000)
+  const { attempts } = world.engine
+  for (let rounds = 0; rounds < 10; rounds++) await world.run(10_000)
+  assert(world.engine.attempts - attempts <= 20, `${world.engine.attempts - attempts} attempts in 100 s`)
+  assert.match(`${query!.status} ${query!.error} ${world.store.saved!.rows.size}`, RegExp(`^behind .*401.* ${size}$`))
+  world.engine.hasOtherKey = false
+  await world.client.refresh()
+  await world.agrees(3000)
+  assert.equal(world.firstSyncs, 2)
 })
 
 story("a query that fails on its rows, which may be costly to read, is asked for only once", async (world) => {

@@ -25,6 +25,14 @@ test("so it is on a phone", async () => {
   }
 })
 
+test("so it is while tokens are refused and the store fails, neither of which keeps or costs the wrong rows", async () => {
+  for (const seed of seeds.filter((_, index) => index % 4 < 2)) {
+    await simulate(seed, undefined, false, true).catch((cause) =>
+      Promise.reject(new Error(`seed ${seed} failed`, { cause })),
+    )
+  }
+})
+
 const MUTANTS: Record<string, Patch[]> = {
   "rule 1: a page moves the cursor": [
     [

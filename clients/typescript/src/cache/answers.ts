@@ -2,55 +2,77 @@
 // exact, and nothing here changes a state that is.
 
 import type { Parsers } from "../api.js"
-import type { Column, QueryKey, Relation, RowKey, SavedQuery } from "../delta.js"
+import type { Column, QueryKey, Relation, ResumeToken, RowKey, SavedQuery } from "../delta.js"
 import { isPersonal, isProxied, parametersOf } from "../keys.js"
-import type { LocalRows, Overlay } from "../query.js"
+import type { Guesses, LocalRows, Overlay } from "../query.js"
 import { isRelationKey, linkOf, Nest, resultKeys } from "../related.js"
-import { Results } from "../results.js"
-import { type Result, type SharedRow, State } from "../state.js"
+import { Results, type Rows } from "../results.js"
+import type { Result, SharedRow, State } from "../state.js"
 import { type Definition, definitionOf } from "../writes/definition.js"
+import type { Departures } from "./departures.js"
+import { merged } from "./states.js"
 
-/** All the results of some states. Where they differ about a row, the first of them counts. */
-export function merged([first, ...others]: readonly State[]): State {
-  const all = new State()
-  for (const [key, result] of first!.results) all.results.set(key, result)
-  for (const [key, row] of first!.rows) all.rows.set(key, row)
-  for (const { results, rows } of others) {
-    if ([...results.keys()].some((key) => all.results.has(key))) continue
-    for (const [key, result] of results) all.results.set(key, result)
-    for (const [key, row] of rows) {
-      const newer = all.rows.get(key)
-      const both = newer && {
-        ...newer,
-        text: { ...row.text, ...newer.text },
-        holders: [...newer.holders, ...row.holders],
-      }
-      all.rows.set(key, both ?? row)
-    }
+/** A query's rows in a state that does not change, under the guesses of the writes that this state lacks. */
+export class Answer {
+  readonly #results: Results
+  readonly #guesses?: Guesses
+  /** Parsed, and raw. Each has the query's own rows, and then those of each relation. */
+  readonly #known: ({ revision?: number; lists: Rows[]; rows: LocalRows } | undefined)[] = []
+  /** How many of its writes had been confirmed when the rows were last asked for. */
+  #confirmed = 0
+
+  /** The query's own result if that is held, and otherwise the held rows that belong in it. */
+  static of(key: QueryKey, held: State, isWhole: boolean, parsers: Parsers, overlay?: Overlay): Answer | undefined {
+    const isCached = held.results.has(key)
+    const state = isCached ? held : withResult(key, held)
+    return state && new Answer(key, state, isCached && isWhole ? "cached" : "partial", parsers, overlay)
   }
-  return all
-}
 
-export interface Reading {
-  isRaw: boolean
-  parsers: Parsers
-  overlay?: Overlay
-}
+  private constructor(
+    private readonly key: QueryKey,
+    private readonly state: State,
+    private readonly status: LocalRows["status"],
+    parsers: Parsers,
+    private readonly overlay?: Overlay,
+  ) {
+    this.#results = new Results(state, parsers)
+    this.#guesses = overlay?.over(state, this.#results)
+  }
 
-/** The query's own result if that is held, and otherwise the held rows that belong in it. Guesses are laid over either. */
-export function answerOf(key: QueryKey, held: State, { isRaw, parsers, overlay }: Reading): LocalRows | undefined {
-  const isCached = held.results.has(key)
-  const state = isCached ? held : withResult(key, held)
-  if (!state) return
-  const { saved } = state.results.get(key)!
-  const results = new Results(state, parsers)
-  const guessed = overlay?.hasGuesses ? overlay.guessedOn(state, results) : undefined
-  const lists = resultKeys(key, saved).map((part) => {
-    const list = results.rowsOf(state.results.get(part)!, isRaw)
-    return guessed?.(part, isRaw, list) ?? list
-  })
-  const rows = saved.relations ? new Nest().rows(saved.relations, lists) : lists[0]!.rows
-  return { status: isCached ? "cached" : "partial", rows, keys: lists[0]!.keys }
+  get label(): ResumeToken {
+    return this.state.resume
+  }
+
+  get hasConfirmedGuesses(): boolean {
+    return Boolean(this.#guesses?.confirmed)
+  }
+
+  /** The result is the same object for as long as the guesses are. */
+  rows(isRaw: boolean): LocalRows {
+    const [key, state, revision] = [this.key, this.state, this.overlay?.revision]
+    const known = this.#known[Number(isRaw)]
+    this.#confirmed = this.#guesses?.confirmed ?? 0
+    if (known && known.revision === revision) return known.rows
+    const { saved } = state.results.get(key)!
+    const lists = resultKeys(key, saved).map((part) => {
+      const list = this.#results.rowsOf(state.results.get(part)!, isRaw)
+      return this.#guesses?.hasGuesses ? this.#guesses.rowsOf(part, isRaw, list) : list
+    })
+    const nested = saved.relations ? new Nest().rows(saved.relations, lists) : lists[0]!.rows
+    const rows = { status: this.status, rows: nested, keys: lists[0]!.keys }
+    this.#known[Number(isRaw)] = { revision, lists, rows }
+    return rows
+  }
+
+  /** Whether it has any of these rows, but for those that a write which has just been confirmed may have moved here. */
+  shows(departures: Departures): boolean {
+    const [own, ...related] = this.#known.find(Boolean)?.lists ?? []
+    const isByWrite = (this.#guesses?.confirmed ?? 0) > this.#confirmed
+    const hasLeft = (key: RowKey) => departures.get(key)?.length === 0
+    // A guessed row has no holders.
+    if (isByWrite) return Boolean(own?.keys.some((key, at) => hasLeft(key) && own.sources[at]!.holders.length > 0))
+    return [own, ...related].some((list) => list?.keys.some(hasLeft))
+  }
 }
 
 /** A held result whose rows are a named shape's. */
@@ -75,18 +97,27 @@ function withResult(key: QueryKey, held: State): State | undefined {
   const { name, scope } = definitionOf(key, state)
   const own = lenders.filter(({ definition }) => definition.name === name)
   const include = parametersOf(key).find(([name]) => name === "include")?.[1]
-  const relations: { relation: Relation; columns: readonly Column[] }[] = []
+  const relations: Found[] = []
   if (!own[0] || !findRelations(JSON.parse(include ?? "{}"), [name, 0], lenders, relations)) return
 
   // A rule has the values of its own query's `params`, and numbers that query's relations.
   const ruled = own.find((it) => it.definition.scope === scope && !isRelationKey(it.key))
-  const columns = (ruled ?? own[0]).result.saved.columns.map(({ rule, ...column }) =>
-    ruled && rule ? { ...column, rule: { ...rule, relations: undefined } } : column,
-  )
+  const { columns: given } = (ruled ?? own[0]).result.saved
+  const rule = {
+    ...(ruled && given.find((column) => column.rule)?.rule),
+    relations: relations.map(({ takesRequest }) => (takesRequest ? { has_request: false } : {})),
+  }
+  const columns = given.map((column, at) => ({ ...column, rule: at === 0 ? rule : undefined }))
   add(key, { columns, relations: include ? relations.map(({ relation }) => relation) : undefined })
   for (const [index, { columns }] of relations.entries()) add(`${key}#${index + 1}`, { columns })
   for (const part of resultKeys(key, state.results.get(key)!.saved)) fill(part, state, lenders)
   return state
+}
+
+interface Found {
+  relation: Relation
+  columns: readonly Column[]
+  takesRequest: boolean
 }
 
 interface Include {
@@ -97,7 +128,7 @@ function findRelations(
   include: Include,
   [shape, parent]: [string, number],
   lenders: readonly Lender[],
-  found: { relation: Relation; columns: readonly Column[] }[],
+  found: Found[],
 ): boolean {
   const byKey = new Map(lenders.map((it) => [it.key, it]))
   const relationOf = ({ key }: Lender) => {
@@ -111,7 +142,8 @@ function findRelations(
     })
     if (!lender) return false
     const relation = { ...relationOf(lender), parent }
-    const number = found.push({ relation, columns: lender.result.saved.columns })
+    const { result, definition } = lender
+    const number = found.push({ relation, columns: result.saved.columns, takesRequest: definition.takesRequest })
     return findRelations(choice.include ?? {}, [relation.shape, number], lenders, found)
   })
 }
@@ -129,7 +161,9 @@ function fill(key: QueryKey, state: State, lenders: readonly Lender[]) {
   links.delete(undefined)
   const found = new Map<RowKey, SharedRow>()
   for (const { result: lent, definition } of lenders) {
-    if (definition.scope !== scope) continue
+    // A query from before a migration may lack a column, whose value is then not known.
+    const names = new Set(lent.saved.columns.map(({ name }) => name))
+    if (definition.scope !== scope || ![...columns.keys()].every((name) => names.has(name))) continue
     const isMet = ({ text }: { text: string }) => definition.filter.conditions.some((it) => it.text === text)
     for (const key of lent.members.keys()) {
       const row = state.rows.get(key)!

@@ -1,60 +1,50 @@
-// Keeps queries as they close, shows their rows while the engine has sent none, and has the engine check them.
+// Keeps queries as they close, shows their rows while the engine has sent none, and hides those that have been seen to leave.
 //
 // It does not decide whose rows are whose. It keeps them under the client's session, and shows them only while their label
 // is the client's own. Nothing that it holds becomes exact without the engine: a kept query resumes like any other.
 
 import type { Client } from "../api.js"
-import type { QueryKey } from "../delta.js"
-import { copyOf } from "../growth.js"
-import { encode } from "../keys.js"
+import type { Delta, QueryKey, ResumeToken, RowKey, TextRow } from "../delta.js"
+import { encode, isPersonal } from "../keys.js"
+import { vouchesFor } from "../owner.js"
 import type { ClientParts } from "../parts.js"
 import type { LocalRows, QueryCache } from "../query.js"
-import { resultKeys } from "../related.js"
-import type { State } from "../state.js"
+import { isRelationKey, resultKeys } from "../related.js"
+import type { Changes, State } from "../state.js"
 import { sleep } from "../timing.js"
 import { PIN } from "../writes/definition.js"
-import { answerOf, merged } from "./answers.js"
+import { Answer } from "./answers.js"
+import { Checks } from "./checks.js"
+import { departuresFrom, stillHeld } from "./departures.js"
 import { Kept, type KeptQuery, type Limits } from "./kept.js"
+import { changesOf, copied, merged } from "./states.js"
 
 /** All times are in milliseconds. How long a client that is not live waits for the engine before it reads all that is kept. */
 const ENGINE_TIME = 300
 /** A query whose kept rows have not been read by then is downloaded. */
 const STORE_TIME = 2000
-/** An absence this long makes a check of every kept query due. A shorter one, as when a node is lost, must add no load. */
-const ABSENCE = 3000
-/** A live client hears from the engine far more often, so after this long with no news the device has been asleep. */
-const SLEEP = 60_000
-/** They are also checked this often while the client stays live, and a check that has failed is repeated this often. */
-const [CHECK_INTERVAL, RETRY_INTERVAL] = [3_600_000, 60_000]
-/** Checks are made one at a time, with a pause of at least this, and of four times as long as the last one took. */
-const CHECK_PAUSE = 250
-const CHECK_PATIENCE = 30_000
 
 /** A query that is `local` and has no rows from the engine. */
 interface Want {
   /** Whether it is known if the query itself is kept. */
   isSought: boolean
-  /** Parsed, and raw. */
-  readonly answers: ({ basis: unknown[]; rows?: LocalRows } | undefined)[]
+  /** The states from which `answer` was made. */
+  basis?: unknown[]
+  answer?: Answer
 }
 
 export class CachedQueries implements QueryCache {
   #kept?: Kept
+  #checks?: Checks
+  /** The checks of former sessions, whose queries may have yet to close. */
+  #formerChecks?: Checks
   #wasWriting = false
+  /** The queries that had rows in the last state. */
+  #shown = new Set<QueryKey>()
   readonly #wants = new Map<QueryKey, Want>()
-  /** It changes when kept rows have been read or dropped. */
-  #revision = 0
   #held?: { basis: unknown[]; state: State }
   /** Whether all that is kept has been read, since the client was last live. */
   #reading?: { isDone: boolean }
-  /** The queries that were last checked before this time are due. */
-  #dueBefore = 0
-  #awaySince? = -Infinity
-  #publishedAt = -Infinity
-  readonly #attempts = new WeakMap<KeptQuery, number>()
-  /** The query that is open only to be checked. */
-  #checked?: KeptQuery
-  #isChecking = false
   readonly #closed = new AbortController()
 
   constructor(
@@ -64,8 +54,7 @@ export class CachedQueries implements QueryCache {
   ) {
     client.onClose(() => {
       this.#closed.abort()
-      this.#kept = this.#held = undefined
-      this.#wants.clear()
+      this.#present()
     })
   }
 
@@ -75,21 +64,19 @@ export class CachedQueries implements QueryCache {
     if (
       !saved ||
       !kept?.session.isWriting ||
-      !this.parts.ownership.vouchesFor(key, state.resume) ||
+      !this.#isOwners(key, state.resume) ||
       key.includes(encode(PIN)) ||
       // The user has changed during its check, and its values are the former user's.
-      (this.#checked?.key === key && !kept.get(key))
+      this.#formerChecks?.checked(key)
     )
       return
-    const changes = new Map(
-      resultKeys(key, saved).map((part) => {
-        const result = state.results.get(part)!
-        return [part, { saved: result.saved, edits: copyOf(result, state.rows).edits, isWhole: true }]
-      }),
-    )
-    const usedAt = this.#checked?.key === key ? this.#checked.usedAt : Date.now()
-    kept.add(key, { changes, resume: state.resume }, { usedAt, checkedAt: this.#isLive ? Date.now() : 0 })
-    this.#revision++
+    // One that is still open is being refused or refetched.
+    const isCurrent = this.#isLive && !this.parts.core.queries.has(key)
+    const times = { usedAt: this.#checks!.checked(key)?.usedAt ?? Date.now(), checkedAt: isCurrent ? Date.now() : 0 }
+    const changes = changesOf(state, resultKeys(key, saved))
+    // The saved rows of the writers say which guesses are laid over kept rows, so they must never be the older.
+    const ahead = this.parts.host.overlay && (() => kept.session.writeRows())
+    kept.add(key, { changes, resume: state.resume }, times, ahead)
   }
 
   recall(key: QueryKey): Promise<State | undefined> | undefined {
@@ -108,54 +95,65 @@ export class CachedQueries implements QueryCache {
   }
 
   answer(key: QueryKey, isRaw: boolean): LocalRows | undefined {
-    const { core, host, options } = this.parts
-    const [kept, { overlay }] = [this.#present(), host]
+    const { core, host } = this.parts
+    if (!this.#isWanted(key)) return
+    const kept = this.#present()
     const want = this.#wants.get(key) ?? this.#want(key, kept)
-    if (!want.isSought || overlay?.isLoading) return
-    const states = (kept?.all ?? [])
-      .sort((a, b) => Number(b.state?.resume.cursor ?? 0) - Number(a.state?.resume.cursor ?? 0))
-      .flatMap(({ key, state }) => (state && this.parts.ownership.vouchesFor(key, state.resume) ? state : []))
-    const rows = [core.state.seq, ...states]
-    const basis = [...rows, overlay?.revision, this.#revision]
-    const known = want.answers[Number(isRaw)]
-    if (known && isSame(known.basis, basis)) return known.rows
-    if (!this.#held || !isSame(this.#held.basis, rows))
-      this.#held = { basis: rows, state: merged([core.state, ...states]) }
-    const answer = answerOf(key, this.#held.state, { isRaw, parsers: options.parsers ?? {}, overlay })
-    // That no row is held is worth showing only when no more are about to come.
-    const isPremature = answer?.status === "partial" && answer.rows.length === 0 && !this.#reading?.isDone
-    want.answers[Number(isRaw)] = { basis, rows: isPremature ? undefined : answer }
-    return isPremature ? undefined : answer
+    if (!want.isSought || host.overlay?.isLoading) return
+    // Newer rows of other queries would take a confirmed write's guess away before this query has its result.
+    const isPinned = want.answer?.hasConfirmedGuesses && this.#isOwners(key, want.answer.label)
+    if (!isPinned) this.#renew(key, want, kept)
+    const rows = want.answer?.rows(isRaw)
+    if (rows?.status !== "partial") return rows
+    // That no row is held is worth showing only when no more are about to come. Other queries' rows must not hide a mistake.
+    const isPremature = rows.rows.length === 0 && !this.#reading?.isDone
+    return isPremature || (core.status(key) === "error" && core.error(key)?.status === 400) ? undefined : rows
   }
 
   get isInUse(): boolean {
     return this.#wants.size > 0
   }
 
+  advanced(delta: Delta, changes: Changes) {
+    const [kept, { core }] = [this.#present(), this.parts]
+    if (!kept) return
+    const { state } = core
+    const textOf = (row: RowKey) => delta.rows.get(row)?.before ?? state.rows.get(row)!.text
+    const leftNow = (part: QueryKey) =>
+      [...(delta.members.get(part) ?? [])].flatMap(([row, place]): Left => (place === null ? [[row, textOf(row)]] : []))
+    const parts = [...delta.members.keys(), ...delta.queries.keys()]
+    for (const key of new Set(parts.map((part) => part.split("#")[0]!))) {
+      if (!state.results.has(key)) {
+        const own = parts.filter((part) => part === key || part.startsWith(`${key}#`))
+        if (core.queries.get(key)?.isLost) this.#hide(own.flatMap(leftNow).map(([row]) => row))
+        continue
+      }
+      this.#hide(departuresFrom(key, state, leftNow))
+      const former = changes.get(key)?.isWhole ? kept.get(key) : undefined
+      if (former?.state) this.#hide(departuresFrom(key, state, leftSince(former.state, state)), former)
+      // A refetch may be a migration's, after which kept rows have other columns.
+      else if (changes.get(key)?.isWhole && this.#shown.has(key)) this.#checks!.suspect()
+    }
+    this.#shown = new Set([...state.results.keys()].filter((key) => !isRelationKey(key)))
+  }
+
   published() {
-    const [kept, { core, network }] = [this.#present(), this.parts]
+    const [kept, { core }] = [this.#present(), this.parts]
     if (this.#wants.size > 0) {
       const open = this.parts.open()
-      for (const key of this.#wants.keys())
-        if (!open.has(key) || core.status(key) !== "loading") this.#wants.delete(key)
-    }
-    // The engine's rows take the place of the kept ones, and its refusal does too.
-    for (const query of kept?.session.isWriting ? kept.all : []) {
-      if (core.status(query.key) !== "loading" && query !== this.#checked) kept!.drop(query)
+      for (const key of this.#wants.keys()) if (!open.has(key) || !this.#isWanted(key)) this.#wants.delete(key)
     }
     if (this.#wants.size === 0) this.#held = undefined
-    if (Math.abs(Date.now() - this.#publishedAt) > SLEEP) this.#awaySince = -Infinity
-    this.#publishedAt = Date.now()
-    if (!this.#isLive) {
-      if (network.reachability.isPaused) this.#awaySince = -Infinity
-      this.#awaySince ??= Date.now()
-      return
+    // The engine's rows take the place of the kept ones, and its verdict does too. No other refusal does.
+    for (const query of kept?.session.isWriting ? kept.all : []) {
+      const isLost = core.queries.get(query.key)?.isLost
+      if (isLost) this.#hide([...(query.state?.rows.keys() ?? [])], query)
+      if (isLost || (core.state.results.has(query.key) && !this.#checks!.checked(query.key))) kept!.drop(query)
     }
-    if (Math.abs(Date.now() - (this.#awaySince ?? Date.now())) >= ABSENCE) this.#dueBefore = Date.now()
-    if (this.#reading) this.#revision++
-    this.#awaySince = this.#reading = undefined
-    if (this.#wants.size === 0) kept?.unload()
-    if (kept?.session.isWriting) void this.#check(kept)
+    this.#checks?.published()
+    if (!this.#isLive) return
+    this.#reading = undefined
+    if (this.#wants.size === 0) kept?.unload((key) => core.queries.has(key))
   }
 
   /** Resolves when the queries that have been closed so far are in the store. */
@@ -167,13 +165,27 @@ export class CachedQueries implements QueryCache {
     return this.client.status === "live"
   }
 
+  /** Whether a query's rows from another position may be shown. */
+  #isOwners(key: QueryKey, label: ResumeToken): boolean {
+    const [{ isInDoubt, owner }, { results, resume }] = [this.parts.ownership, this.parts.core.state]
+    return !isInDoubt && vouchesFor(owner, label, isPersonal(key), results.size > 0 ? resume : undefined)
+  }
+
+  #isWanted(key: QueryKey): boolean {
+    const { core } = this.parts
+    return !core.state.results.has(key) && !core.queries.get(key)?.isLost
+  }
+
   #present(): Kept | undefined {
     const session = this.#closed.signal.aborted ? undefined : this.parts.session()
     const isNew = session !== this.#kept?.session
-    if (isNew) {
-      this.#kept = session && new Kept(session, this.limits)
+    if (isNew || this.#closed.signal.aborted) {
+      const kept = session && new Kept(session, this.limits)
+      this.#checks?.end()
+      this.#formerChecks = this.#checks ?? this.#formerChecks
+      this.#checks = kept && new Checks(this.client, this.parts, kept, () => kept === this.#present())
+      this.#kept = kept
       this.#held = this.#reading = undefined
-      this.#awaySince = -Infinity
       this.#wants.clear()
     }
     // Another tab has been changing the store until this one leads.
@@ -182,9 +194,49 @@ export class CachedQueries implements QueryCache {
     return this.#kept
   }
 
+  /** `source` is the kept query that they have left, if they have not left a live one. */
+  #hide(rows: RowKey[], source?: KeptQuery) {
+    if (rows.length === 0) return
+    const departures = stillHeld(rows, this.parts.core.state)
+    for (const want of this.#wants.values()) if (want.answer?.shows(departures)) want.answer = want.basis = undefined
+    // A check is part of a round already.
+    if (!source || !this.#checks!.checked(source.key)) this.#checks!.suspect()
+    this.#kept!.hide(departures, source)
+  }
+
+  #renew(key: QueryKey, want: Want, kept: Kept | undefined) {
+    const { core, host, options } = this.parts
+    const states = (kept?.all ?? [])
+      .sort((a, b) => Number(b.state?.resume.cursor ?? 0) - Number(a.state?.resume.cursor ?? 0))
+      .flatMap((query) => (query.state && this.#isOwners(query.key, query.state.resume) ? kept!.shown(query) : []))
+    const hasGuesses = host.overlay?.hasGuesses
+    const basis = [core.state.seq, hasGuesses, ...states]
+    if (want.basis && isSame(want.basis, basis)) return
+    if (!this.#held || !isSame(this.#held.basis, basis)) {
+      // The published state changes in place, and guesses may have to outlast that.
+      const live = hasGuesses ? copied(core.state) : core.state
+      this.#held = { basis, state: merged([live, ...states]) }
+    }
+    const own = states.find(({ results }) => results.has(key))
+    let held = this.#held.state
+    // A migration has come between its rows and some of the others. The guesses still need those of the writers.
+    if (own && !held.results.has(key)) {
+      const open = [...core.state.results].filter(([key]) => !isRelationKey(key))
+      held = merged([own, ...open.map(([key, { saved }]) => copied(core.state, resultKeys(key, saved)))])
+    }
+    want.basis = basis
+    want.answer = Answer.of(
+      key,
+      held,
+      !kept?.get(key)?.left,
+      options.parsers ?? {},
+      hasGuesses ? host.overlay : undefined,
+    )
+  }
+
   #want(key: QueryKey, kept: Kept | undefined): Want {
     const isKnown = !kept || (kept.isListed && kept.session.isWriting)
-    const want: Want = { isSought: isKnown && (!kept?.get(key) || kept.get(key)!.state !== undefined), answers: [] }
+    const want: Want = { isSought: isKnown && (!kept?.get(key) || kept.get(key)!.state !== undefined) }
     this.#wants.set(key, want)
     this.parts.ownership.watch()
     void (async () => {
@@ -212,46 +264,19 @@ export class CachedQueries implements QueryCache {
 
   /** Rows have been read, which may have taken long enough for the user to change. */
   #changed() {
-    this.#revision++
     if (this.#closed.signal.aborted) return
     if (this.#wants.size > 0) this.#kept?.session.admits(undefined)
     this.parts.dispatch(() => {})
   }
-
-  /** Opens and closes each query that is due, which keeps it again with its present rows, or drops it. */
-  async #check(kept: Kept) {
-    if (this.#isChecking) return
-    const since = (time = -Infinity) => Math.abs(Date.now() - time)
-    const isDue = (query: KeptQuery) =>
-      (query.checkedAt < this.#dueBefore || since(query.checkedAt) > CHECK_INTERVAL) &&
-      since(this.#attempts.get(query)) > RETRY_INTERVAL &&
-      !this.parts.core.queries.has(query.key)
-    const triedAt = (query: KeptQuery) => Math.max(query.checkedAt, this.#attempts.get(query) ?? 0)
-    const mayGoOn = () => kept === this.#present() && kept.session.isWriting && this.#isLive
-    kept.trim()
-    this.#isChecking = true
-    for (let pause = CHECK_PAUSE; kept.all.some(isDue);) {
-      await sleep(pause, this.#closed.signal)
-      // The longest overdue goes first, or short visits would never get to it.
-      const [due] = kept.all.filter(isDue).sort((a, b) => triedAt(a) - triedAt(b))
-      if (!due || !mayGoOn()) break
-      const [began, ended] = [Date.now(), new AbortController()]
-      this.#attempts.set(due, began)
-      this.#checked = due
-      // It has no patience, since the app's queries must never wait for its refetch.
-      const query = this.parts.host.open(due.key, true, 0)
-      await Promise.race([query.ready.catch(() => {}), sleep(CHECK_PATIENCE, ended.signal)])
-      ended.abort()
-      const isAnswered = this.parts.core.status(due.key) !== "loading"
-      // The new copy is written first, so that closing the page never leaves neither.
-      query.end(0)
-      if (isAnswered) kept.drop(due)
-      this.#checked = undefined
-      pause = Math.max(CHECK_PAUSE, 4 * Math.min(since(began), CHECK_PATIENCE))
-    }
-    this.#isChecking = false
-  }
 }
+
+type Left = [RowKey, TextRow][]
+
+/** The rows that a result had in the `former` state and lacks in the `present` one. */
+const leftSince = (former: State, present: State) => (part: QueryKey) =>
+  [...(former.results.get(part)?.members.keys() ?? [])].flatMap(
+    (row): Left => (present.results.get(part)!.members.has(row) ? [] : [[row, former.rows.get(row)!.text]]),
+  )
 
 const isSame = (a: readonly unknown[], b: readonly unknown[]) =>
   a.length === b.length && a.every((it, at) => it === b[at])

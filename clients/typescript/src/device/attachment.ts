@@ -1,21 +1,16 @@
 // How a device's store is joined to a client. These are only types, so an app with no such store bundles none of it.
 
-import type { ClientOptions } from "../api.js"
 import type { QueryKey } from "../delta.js"
 import type { Verdict } from "../owner.js"
-import type { ClientParts, Publication } from "../parts.js"
-import type { Device, Session } from "./session.js"
+import type { ClientParts, Publication, UserStore } from "../parts.js"
+import type { DeviceStore as Opaque } from "../store.js"
 
-/** What `indexedDbStore`, `sqliteStore` and `deviceStore` return. An app only passes it to `createClient`. */
-export interface DeviceStore {
-  readonly patience?: undefined
-  readonly device: Device
-  readonly compare: ClientOptions["compare"]
+export interface DeviceStore extends Opaque {
   attach(client: ClientParts): Attachment
 }
 
 export interface Attachment {
-  readonly session: Session | undefined
+  readonly session: UserStore | undefined
   /** The app is about to open a query. It throws if the query's rows could reach another user. */
   opening(key: QueryKey): void
   /** The set of open queries has changed. */

@@ -22,6 +22,8 @@ const REPORTS_PER_REQUEST = 100
 
 const hasPassed = (expiry = Infinity) => expiry * 1000 <= Date.now()
 
+const statusesIn = ({ missing, denial }: Report) => [denial, ...missing.values()].map((it) => it?.status)
+
 export interface FollowerEvents {
   send(request: Request): void
   takeOver(): void
@@ -56,6 +58,7 @@ export class Follower {
   /** Whether its own token was then refused. If not, it would do better than a leader whose token is. */
   #wasDenied = false
   #isTakingOver = false
+  #denial?: QueryError
 
   constructor(
     private readonly session: Session,
@@ -65,7 +68,8 @@ export class Follower {
 
   start() {
     const { core, open } = this.session.client
-    if (core.isLeading) this.#wasDenied = [...open().keys()].some((key) => core.error(key)?.status === 401)
+    if (core.isLeading)
+      this.#wasDenied = core.isDenied || [...open().keys()].some((key) => core.error(key)?.status === 401)
     this.#isTakingOver = false
     clearTimeout(this.#timer)
     ;[this.#silence, this.#age, this.#uselessness] = [0, 0, undefined]
@@ -117,7 +121,7 @@ export class Follower {
     this.#silence = 0
     // What the engine does to a leader for its expired token is not this tab's to show.
     const { token } = this.session.client
-    const isDenied = [...report.missing.values()].some((it) => it?.status === 401)
+    const isDenied = statusesIn(report).includes(401)
     const hasBetterToken = token.text !== undefined && !this.#hasExpired && this.#outlasts(report, isDenied)
     if (!this.session.organization.admits(report.author, hasBetterToken)) return
     if (hasBetterToken) {
@@ -140,7 +144,10 @@ export class Follower {
     const { results } = this.session.client.core.state
     if (isApplied && number === 0) for (const key of results.keys()) if (!own.has(key)) own.set(key, null)
     if (report.version === this.#version && !mayHaveBetterToken) this.#copyFailures(report, own)
-    this.session.client.dispatch({ type: "copy", changes: own, ...(isApplied && { resume, isLive, isCheckpoint }) })
+    if (report.denial?.message !== this.#denial?.message)
+      this.#denial = report.denial && new QueryError(report.denial.message, report.denial.status)
+    const place = isApplied && { resume, isLive, isCheckpoint }
+    this.session.client.dispatch({ type: "copy", changes: own, denial: this.#denial, ...place })
     this.#uselessness = this.#isLeaderStuck(report) || (isLive && !isWelcome) ? (this.#uselessness ?? 0) : undefined
     while (saved && this.#savers[0] && this.#savers[0].saves <= saved.saves) {
       this.#savers.shift()!.settle(saved.error ? Promise.reject(new Error(saved.error)) : undefined)
@@ -156,6 +163,7 @@ export class Follower {
       if (failure?.message !== query.error?.message)
         query.error = failure && new QueryError(failure.message, failure.status)
       query.refusals = failure?.isFinal ? 1 : 0
+      query.isLost = failure?.isFinal && !failure.isOutage
     }
   }
 
@@ -181,7 +189,7 @@ export class Follower {
     if (this.session.client.network.reachability.isPaused) return false
     if (report.isPaused) return true
     const hasRows = this.session.client.core.state.results.size > 0
-    const statuses = Array.from(report.missing.values(), (it) => it?.status)
+    const statuses = statusesIn(report)
     const isUnwell = statuses.includes(401) || statuses.includes(503) || (hasRows && !report.isLive)
     if (report.isLive && !isUnwell && report.missing.size === 0) this.#hasTried = this.#wasDenied = false
     if (!isUnwell || isHidden() || (this.#hasExpired && !hasPassed(report.expiry))) return false

@@ -100,8 +100,10 @@ export class Leader {
     for (const key of tab.request.queries.keys()) {
       if (results.has(key)) continue
       const error = core.error(key)
-      missing.set(key, error && { message: error.message, status: error.status, isFinal: core.status(key) === "error" })
+      const [isFinal, isOutage] = [core.status(key) === "error", !core.queries.get(key)?.isLost]
+      missing.set(key, error && { message: error.message, status: error.status, isFinal, isOutage })
     }
+    const denial = core.error(results.keys().next().value!)
     tab.channel.postMessage({
       leader: this.name,
       run: tab.run,
@@ -117,6 +119,7 @@ export class Leader {
       isPaused: this.session.client.network.reachability.isPaused,
       version: tab.request.version,
       missing,
+      denial: denial && { message: denial.message, status: denial.status },
       saved: tab.saved,
     } satisfies Report)
   }

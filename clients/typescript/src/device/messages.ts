@@ -45,6 +45,8 @@ export interface Failure {
   message: string
   status: number
   isFinal: boolean
+  /** Whether a final one is no verdict, so that kept rows are still shown. */
+  isOutage?: boolean
 }
 
 /** It goes from the leader to one follower. */
@@ -71,6 +73,8 @@ export interface Report {
   version: number
   /** The follower's queries that have no result. */
   missing: Map<QueryKey, Failure | undefined>
+  /** Why the engine keeps refusing the leader's token, while its queries keep their rows. */
+  denial?: Pick<Failure, "message" | "status">
   saved?: { saves: number; error?: string }
 }
 

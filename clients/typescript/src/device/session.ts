@@ -2,15 +2,23 @@
 // another tab. Without tabs it always leads.
 
 import type { QueryKey } from "../delta.js"
-import type { ClientParts, Publication } from "../parts.js"
+import type { ClientParts, Publication, UserStore } from "../parts.js"
 import type { Author } from "../writes/author.js"
 import { Ledger, type Saved } from "./format.js"
 import type { Announcement } from "./messages.js"
 import { erase, KEPT, type Records, ROWS } from "./records.js"
-import type { Tabs } from "./tabs.js"
 import { Writer } from "./writer.js"
 
 export { KEPT, ROWS }
+
+/** What a session needs of the other tabs of its user. */
+export interface Peers {
+  changed(opened?: QueryKey): void
+  refreshed(): void
+  published(publication: Publication): void
+  saved(): Promise<void>
+  leave(isSignedOut: boolean): () => void
+}
 
 export interface Device {
   readonly records: Records
@@ -18,7 +26,7 @@ export interface Device {
   readonly tabs?: {
     /** The store's name. */
     readonly name: string
-    join(session: Session): Tabs
+    join(session: Session): Peers
     listen(take: (announcement: Announcement) => void): { postMessage(announcement: Announcement): void; close(): void }
     /** The owners that have a tab open. */
     owners(): Promise<string[]>
@@ -32,8 +40,8 @@ export interface Organization {
   admits(leader: Author | undefined, hasExpired: boolean): boolean
 }
 
-export class Session {
-  readonly tabs?: Tabs
+export class Session implements UserStore {
+  readonly tabs?: Peers
   /** Whom the token names, or else whose the first rows were. */
   user?: string
   #writer?: Writer
@@ -106,6 +114,11 @@ export class Session {
 
   async saved() {
     await (this.tabs?.saved() ?? this.flush())
+  }
+
+  /** Resolves when the store has the present state, if this client writes it. */
+  async writeRows() {
+    await this.#writer?.flush()
   }
 
   async flush() {

@@ -11,6 +11,8 @@ export interface Definition {
   readonly name: string
   /** The name with the `params`. Only the engine knows which rows that has, and `filter` chooses among them. */
   readonly scope: string
+  /** Whether the `params` choose its rows. A relation's are its query's, if its shape takes any. */
+  readonly takesRequest: boolean
   readonly shape: Membership
   readonly filter: Filter
   /** The key of a query for the whole scope, if that can be narrowed. */
@@ -50,7 +52,7 @@ export function definitionOf(key: QueryKey, { results }: State): Definition {
   const relations = [undefined, ...(results.get(query)!.saved.relations ?? [])]
   const choiceOf = (relation?: Relation): Choice =>
     relation
-      ? choiceOf(relations[relation.parent]).include![relation.name]!
+      ? (choiceOf(relations[relation.parent]).include?.[relation.name] ?? {})
       : {
           where: given("where"),
           params: all.flatMap(([name, value]) => (name.startsWith("params[") ? value : [])),
@@ -70,13 +72,16 @@ export function definitionOf(key: QueryKey, { results }: State): Definition {
   const grouping = saved.columns.some(({ aggregate }) => aggregate)
     ? { groupBy: given("group_by"), select: given("select") }
     : undefined
-  const own = relation ? [] : all.filter(([name]) => isProxied(key) || !NARROWING.test(name))
+  const takesRequest = !relation || (rule.has_request !== undefined && !isProxied(key))
+  const own = takesRequest ? all.filter(([name]) => isProxied(key) || !NARROWING.test(name)) : []
   const scope = scopeOf(name, own)
   const whole = { table: given("table"), columns: given("columns"), ...Object.fromEntries(own) }
-  const source = relation ? keyOf(name) : withParameters(path, whole)
+  // A relation may take only some of its query's `params`, and the client is not told which.
+  const source = !relation ? withParameters(path, whole) : takesRequest ? undefined : keyOf(name)
   const definition = {
     name,
     scope,
+    takesRequest,
     shape: new Membership(rule, scope, scopeOf(name, []).slice(0, -2)),
     filter: filterOf(isPin ? where!.slice(PIN.length) : where, params),
     source: isProxied(key) || rule.limit || grouping ? undefined : source,

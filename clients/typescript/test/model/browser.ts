@@ -2,10 +2,10 @@
 // own copy of the client, with globals of its own, and all that it shows or saves is judged.
 
 import assert from "node:assert/strict"
+import { LEFT } from "../../src/cache/kept.js"
 import type { ResumeToken } from "../../src/delta.js"
 import { Ledger } from "../../src/device/format.js"
-import { WRITES } from "../../src/device/records.js"
-import { KEPT } from "../../src/device/session.js"
+import { KEPT, WRITES } from "../../src/device/records.js"
 import type { Client, ClientOptions, Query, Row } from "../../src/index.js"
 import { bundle, type Patch } from "./bundle.js"
 import { nameOf, queryOf } from "./database.js"
@@ -122,7 +122,7 @@ export class Browser {
   #judgeSaved(owner: string) {
     const [records, ledger] = [this.records.byOwner.get(owner), new Ledger(owner.split(KEPT)[0]!, Infinity)]
     if (!records || owner.startsWith(WRITES)) return
-    const { changes, resume } = ledger.read(records)!
+    const { changes, resume } = ledger.read(new Map([...records].filter(([name]) => name !== LEFT)))!
     assert(ledger.head, "a record is missing, or is left over")
     for (const [key, advance] of changes) {
       const edits = [...advance!.edits.values()].sort((a, b) => (a!.sortKey! < b!.sortKey! ? -1 : 1))
@@ -215,7 +215,7 @@ export class Tab {
         continue
       }
       if (query.status === "cached" || query.status === "partial") {
-        assert(!this.#shown.has(query), `${query.key} has lost its exact rows`)
+        assert(!this.#shown.delete(query) || query.error, `${query.key} has lost its exact rows`)
         this.browser.judgeLocal(query, this.user!)
         continue
       }

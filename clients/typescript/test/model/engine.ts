@@ -38,6 +38,10 @@ export class Engine {
   claims?: string[] = ["/sub", "/team", "/company", "/org_id"]
   /** Whether a proxy passes on a response only when it has ended. A poll's is always held so. */
   isBuffered = false
+  /** Whether it refuses every token, as when its key has been changed. */
+  hasOtherKey = false
+  /** Whether a user who has a valid token is refused this shape. */
+  forbids = (_: Shape) => false
   /** Whether new requests and connections go nowhere, and are never closed. */
   isSilent = false
   /** How many probes of the network there have been, and how many requests and connections of any kind. */
@@ -131,7 +135,7 @@ export class Engine {
 
   /** A ticket is the lifetime, a dot, and what it allows. */
   authorize(path: string | undefined, token: string | undefined): (Shape & { expiry: number }) | undefined {
-    if (!token) return
+    if (!token || this.hasOtherKey) return
     const text = path
       ? atob(token.split(".")[1]!.replace(/-/g, "+").replace(/_/g, "/"))
       : token.slice(token.indexOf(".") + 1)
@@ -158,7 +162,11 @@ export class Engine {
   #answer({ origin, pathname, search, searchParams }: URL, token: string | undefined): Response {
     const { database } = this
     const shape = this.authorize(origin === PROXY ? `/v1/shapes${pathname}` : pathname + search, token)
-    if (!shape) return Response.json({ message: "the token will not do" }, { status: 401 })
+    // A proxy's own 401 has no such header.
+    const later = this.hasOtherKey ? { "retry-after": "0" } : undefined
+    if (!shape) return Response.json({ message: "the token will not do" }, { status: 401, headers: later })
+    if (this.forbids(shape))
+      return Response.json({ message: "forbidden" }, { status: 403, headers: { "sharedview-refusal": "true" } })
     const offset = searchParams.get("offset")!
     const isFirst = offset === "-1" || offset === "now"
     const growsFrom = searchParams.get("grows_from")
@@ -284,7 +292,7 @@ export class Link {
     assert(!this.members.has(id) && this.members.size < 1000)
     assert(offset === undefined ? cursor : offset.startsWith("through:"), "a shape goes on from a whole state")
     const shape = this.engine.authorize(url, token)
-    if (!shape) return this.endShape(id, 401)
+    if (!shape || this.engine.forbids(shape)) return this.endShape(id, shape ? 403 : 401)
     const at = Number(offset?.split(":")[1] ?? cursor)
     this.members.set(id, { ...shape, url, handle: handle!, at, isResuming: offset === undefined, hasJoined: false })
   }

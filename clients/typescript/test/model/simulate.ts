@@ -1,14 +1,22 @@
 // One seeded run, in which anything that may be late, lost or refused sometimes is.
 
 import assert from "node:assert/strict"
-import type { Client, createClient } from "../../src/index.js"
+import type { Client, createClient, Delta } from "../../src/index.js"
 import { NAMES } from "./database.js"
 import { World } from "./world.js"
 
 const STEPS = 400
 
-/** Returns how many results it has judged. A phone also polls, is paused, and meets dead zones and buffering proxies. */
-export async function simulate(seed: number, create?: typeof createClient, isPhone = false): Promise<number> {
+/**
+ * Returns how many results it has judged. A phone also polls, is paused, and meets dead zones and buffering proxies. In a
+ * rough run, the engine refuses every token for a while, and the store fails.
+ */
+export async function simulate(
+  seed: number,
+  create?: typeof createClient,
+  isPhone = false,
+  isRough = false,
+): Promise<number> {
   const transport = isPhone ? (seed % 2 ? "poll" : undefined) : seed % 2 ? "sse" : "websocket"
   const world = new World(seed, { transport, patience: [0, 300, Infinity][seed % 3], keep: seed % 5 ? 0 : 500 }, create)
   const { random, engine, clock } = world
@@ -85,6 +93,36 @@ export async function simulate(seed: number, create?: typeof createClient, isPho
     world.client.resume()
   }
 
+  /** Nothing is withdrawn from a client that was current. */
+  async function refuseTokens() {
+    isWild = false
+    await world.agrees(70_000)
+    const shown = [...world.client.state().queries.keys()]
+    engine.hasOtherKey = true
+    for (const link of [...engine.links]) link.cut()
+    await world.run(random(20_000) + 100)
+    const { queries } = world.client.state()
+    for (const { key } of world.queries) assert(!shown.includes(key) || queries.has(key), `${key} has lost its rows`)
+    ;[engine.hasOtherKey, isWild] = [false, true]
+  }
+
+  /** The store takes only deletions for a while. It must not be left with a row that the client has lost. */
+  async function breakStore() {
+    const { store } = world
+    store.rejects = ({ rows }) => [...rows.values()].some(({ after }) => after)
+    for (let commits = 0; commits < 4; commits++) world.write()
+    await world.run(5000)
+    isWild = false
+    await clock.pass(4000)
+    const { rows } = world.client.state()
+    for (const key of store.saved?.rows.keys() ?? []) assert(rows.has(key), `the store still has ${key}`)
+    ;[store.rejects, isWild] = [undefined, true]
+  }
+
+  const inRoughRuns: [number, () => unknown][] = [
+    [1, refuseTokens],
+    [1, breakStore],
+  ]
   const onPhone: [number, () => unknown][] = [
     [3, pause],
     [2, () => world.client.reconnect()],
@@ -114,6 +152,7 @@ export async function simulate(seed: number, create?: typeof createClient, isPho
     [1, reopen],
     [1, changeUser],
     ...(isPhone ? onPhone : []),
+    ...(isRough ? inRoughRuns : []),
   ]
   const choices = actions.flatMap(([weight, action]) => Array<() => unknown>(weight).fill(action))
 
@@ -129,9 +168,12 @@ export async function simulate(seed: number, create?: typeof createClient, isPho
       world.judge()
     }
     isWild = engine.isSilent = false
-    await world.agrees(20_000)
+    await world.agrees(isRough ? 70_000 : 20_000)
     await world.client.saved()
-    assert.equal(world.store.saved?.seq, world.client.state().seq)
+    // A store that has been emptied has numbers of its own.
+    const rowsIn = ({ rows }: Delta) => new Map(Array.from(rows, ([key, { after }]) => [key, after]))
+    if (isRough) assert.deepEqual(rowsIn(world.store.saved!), rowsIn(world.client.state()))
+    else assert.equal(world.store.saved?.seq, world.client.state().seq)
     await world.end()
     return world.judged
   } finally {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict"
 import type { Client, ClientOptions, Delta, Query, QueryOptions, Row } from "../../src/index.js"
 import { createClient, DeltaSum } from "../../src/index.js"
-import { MemoryStore, resultsIn, seeded, sign } from "../helpers.js"
+import { MemoryStore, MISFIT, resultsIn, seeded, sign } from "../helpers.js"
 import { Clock } from "./clock.js"
 import { Database, nameOf, queryOf, type TableName } from "./database.js"
 import { ENGINE, Engine, PROXY } from "./engine.js"
@@ -42,7 +42,7 @@ export class World {
     void this.client?.close()
     this.queries.clear()
     const { fetch, WebSocket } = this.engine
-    const [token, onError] = [() => tokenOf(this.user), (error: unknown) => this.errors.push(error)]
+    const [token, onError] = [() => tokenOf(this.user), (error: unknown) => error === MISFIT || this.errors.push(error)]
     const client = this.create({
       url: ENGINE,
       fetch,

@@ -25,11 +25,12 @@ pub fn rule(shape: &Shape, plan: &Plan) -> Option<Value> {
     if !matches!(shape.permission, Permission::Named | Permission::NamedWithoutClaim) {
         return None;
     }
-    let own = |shape: &Shape, plan: &Plan, room| rule_of(shape, &known_terms(shape, plan), room);
     let room = MAX_BYTES / (1 + shape.relations.len());
-    let mut rule = own(shape, plan, room);
+    let mut rule = rule_of(shape, &known_terms(shape, plan), room);
     let pairs = shape.relations.iter().zip(&plan.relations);
-    let relations = Vec::from_iter(pairs.map(|(related, it)| own(&related.shape, &it.plan, room)));
+    let relations = Vec::from_iter(
+        pairs.map(|(related, it)| related_rule(&related.shape, &known_terms(&related.shape, &it.plan), room)),
+    );
     if relations.iter().any(|it| !it.is_empty()) {
         rule.insert("relations".into(), relations.into());
     }
@@ -109,6 +110,15 @@ fn rule_of(shape: &Shape, terms: &[Term], mut room: usize) -> Map<String, Value>
         ("limit", window.map(|it| json!(it.limit))),
     ];
     parts.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
+}
+
+/// A client must know whether a relation's rows depend on the request, or it would lend them to queries with other values.
+fn related_rule(shape: &Shape, terms: &[Term], room: usize) -> Map<String, Value> {
+    let mut rule = rule_of(shape, terms, room);
+    if terms.iter().any(|term| term.is_requested) {
+        rule.entry("has_request").or_insert(json!(false));
+    }
+    rule
 }
 
 /// It drops the table's name before a column's. Outside a subquery, that can only be the shape's own table.
@@ -261,6 +271,21 @@ mod tests {
             rule_for("stage = 3 AND 'secret'::text = owner AND id IN (SELECT $2) AND done"),
             json!({ "where": r#"("done")"#, "fixed": ["owner", "stage"] })
         );
+    }
+
+    #[test]
+    fn a_relation_says_whether_it_takes_a_value_from_the_request() {
+        for (filter, has_request) in
+            [("secret = $1", None), ("secret = $2", Some(false)), ("id = $2", Some(true))]
+        {
+            let shape = Shape {
+                filter: Some(filter.into()),
+                origins: [(1, Origin::Claim), (2, Origin::Client)].into(),
+                ..Shape::default()
+            };
+            let rule = related_rule(&shape, &terms_to_tell(&shape, &["id"].into()), MAX_BYTES);
+            assert_eq!(rule.get("has_request").and_then(Value::as_bool), has_request, "{filter}");
+        }
     }
 
     #[test]
