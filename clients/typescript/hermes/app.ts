@@ -33,6 +33,7 @@ function start(currentState: string) {
   followApp(client, { AppState: { currentState, addEventListener } })
   createCache(client)
   const writes = createWrites(client, {
+    organizationClaims: [],
     url: "https://api.test/write",
     guesses: { add: (tables, note: Row) => tables.insert("notes", note) },
   })

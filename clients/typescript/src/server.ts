@@ -1,14 +1,12 @@
 // The API's side of optimistic writes, for node-postgres. docs/writes.md gives the same steps for other languages.
 
 import { Refusal, type SentWrite } from "./writes/api.js"
-import { isDenial, isRejection, reasonFor, runHandler } from "./writes/handling.js"
+import type { Connection } from "./writes/connection.js"
+import { HandlerFailure, runHandler } from "./writes/handling.js"
 import { OtherIsolation } from "./writes/nesting.js"
+import { isRefusal, isVerdict } from "./writes/verdicts.js"
 
-export { Refusal, type SentWrite }
-
-export interface Connection {
-  query(sql: string, values?: unknown[]): Promise<{ rows: Record<string, unknown>[]; rowCount: number | null }>
-}
+export { type Connection, Refusal, type SentWrite }
 
 export interface Pool {
   connect(): Promise<
@@ -17,7 +15,7 @@ export interface Pool {
   >
 }
 
-/** Does one write, in a transaction that it cannot end: its own become savepoints, and one that asks for another isolation level has it run again. The connection works until it returns, or until its own outermost `COMMIT`. `args` is whatever the client has sent. */
+/** Does one write, in a transaction that it cannot end: its own become savepoints, and one that asks for another isolation level has it run again. The connection works until it returns. `args` is whatever the client has sent. */
 // biome-ignore lint/suspicious/noExplicitAny: each handler declares the type of its own arguments.
 export type Handler = (database: Connection, args: any, user: string) => unknown
 
@@ -26,15 +24,13 @@ const LOCK_TIME = "5s"
 /** How long Postgres keeps the transaction of a server that has frozen, and so holds up the writer's other requests. */
 const IDLE_TIME = "30s"
 const MAX_REASON = 300
-/** A write is refused once it has lacked the same privilege in so many requests, and for so long. */
-const [MAX_DENIALS, DENIAL_TIME] = [10, "30s"]
 
 /**
  * Applies a write unless it has been applied or refused before, and records that in the same transaction. Answer with any
  * 2xx when it resolves, and with a 5xx when it rejects, after which the client tries again.
  *
- * A handler refuses a write by throwing a `Refusal`, or by breaking one of the database's constraints. A missing
- * privilege refuses it after 30 s.
+ * A write is refused only if its handler throws a `Refusal`, or if its own values break a constraint. At any other failure
+ * the client keeps the write, and is told the error's message through the table of writers.
  */
 export async function applyWrite(
   pool: Pool,
@@ -44,7 +40,8 @@ export async function applyWrite(
   /** The table of writers, as it is written in SQL. */
   table = "writers",
 ): Promise<void> {
-  const { writer, number, after, name, args, refusal, madeAt } = write ?? {}
+  const { writer, number, name, args, refusal, madeAt, afterIfChecked } = write ?? {}
+  const after = typeof madeAt === "number" ? (afterIfChecked ?? write.after) : write?.after
   if (!/^[\w-]{1,64}$/.test(writer ?? "") || !Number.isSafeInteger(number) || !Number.isSafeInteger(after)) {
     throw new TypeError("this is not a write: pass the request's body, parsed as JSON")
   }
@@ -91,16 +88,16 @@ export async function applyWrite(
       if (rowCount) throw new Error("later writes have passed this one, so it waits for its user to release it")
     }
     // This comes before the handler, which may take a role or a search path under which it would change nothing.
-    const text = reason?.slice(0, MAX_REASON).replace(/[\0\p{Surrogate}]/gu, "\ufffd")
     const { rowCount } = await database.query(
-      `UPDATE ${table} SET number = $3, refusals = refusals - 'denied' || $4::jsonb WHERE user_id = $1 AND writer = $2
+      `UPDATE ${table} SET number = $3, refusals = refusals - 'denied' - 'failing' || $4::jsonb WHERE user_id = $1 AND writer = $2
        RETURNING set_config('lock_timeout', $5, true)`,
-      [user, writer, number, JSON.stringify({ [number]: text }), settings.rows[0]!.former],
+      [user, writer, number, JSON.stringify({ [number]: reason && storable(reason) }), settings.rows[0]!.former],
     )
     if (rowCount !== 1) throw new Error(`the write's number could not be recorded: let the API update ${table}`)
     if (reason === undefined) {
       // While a new version is being deployed, another server may know it.
-      if (!Object.hasOwn(handlers, name)) throw new Error(`there is no handler for the write ${name}`)
+      if (!Object.hasOwn(handlers, name))
+        throw new HandlerFailure(new Error(`there is no handler for the write ${name}`))
       const level = `${settings.rows[0]!.level}`
       const isolation = { level, usual: again?.usual ?? level, isAsked: again !== undefined }
       // The handler may change its arguments before it asks to run again.
@@ -109,51 +106,55 @@ export async function applyWrite(
       const keepsAlive = settings.rows[0]!.idle !== null
       try {
         await runHandler(database, (lent) => handlers[name]!(lent, given, user), isolation, keepsAlive)
-      } catch (error) {
-        if (!(error instanceof OtherIsolation)) throw error
+      } catch (failure) {
+        const { error } = failure as HandlerFailure
+        if (!(error instanceof OtherIsolation)) throw failure
         await database.query("ROLLBACK")
         return transact(reason, spare, { level: error.level, usual: isolation.usual })
       }
     }
-    const { command } = (await database.query("COMMIT")) as { command?: string }
-    if (command === "ROLLBACK")
-      throw new Error("the write was rolled back, since a statement of its handler had failed")
+    // Deferred constraints are checked only now.
+    const committed = await database.query("COMMIT").catch((error) => Promise.reject(new HandlerFailure(error)))
+    if ((committed as { command?: string }).command === "ROLLBACK")
+      throw new HandlerFailure(new Error("the write was rolled back, since a statement of its handler had failed"))
   }
 
-  /** Counts a denial in the writer's row, since the next request may reach another server. Returns whether it has lasted. */
-  async function hasLasted(reason: string): Promise<boolean> {
-    const { rows } = await database.query(
+  /** Returns the reason if the write is refused. If not, its row says why it fails, since the app's answer may not. */
+  async function judge({ error, rejection }: HandlerFailure): Promise<string | undefined> {
+    await database.query("ROLLBACK")
+    if (isRefusal(error)) return `${error.message}`
+    if (rejection && (await isVerdict(rejection, args, database))) return rejection.message
+    // A wrapper's own message may have the handler's SQL and its values.
+    const reason = rejection?.message ?? `${error}`.replace(/^Error: |\n.*/gs, "")
+    await database.query(
       `INSERT INTO ${table} AS it (user_id, writer, refusals)
-       VALUES ($1, $2, jsonb_build_object('denied', jsonb_build_object('what', $3::text, 'since', now(), 'count', 1)))
-       ON CONFLICT (user_id, writer) DO UPDATE SET refusals = CASE it.refusals #>> '{denied,what}'
-         WHEN $3::text THEN jsonb_set(it.refusals, '{denied,count}', to_jsonb((it.refusals #>> '{denied,count}')::int + 1))
-         ELSE it.refusals || excluded.refusals END
-       RETURNING CASE WHEN (refusals #>> '{denied,count}')::int >= $4
-         AND (refusals #>> '{denied,since}')::timestamptz <= now() - $5::interval THEN 'yes' END AS lasted`,
-      [user, writer, `${number} ${reason}`.slice(0, MAX_REASON), MAX_DENIALS, DENIAL_TIME],
+       VALUES ($1, $2, CASE WHEN set_config('lock_timeout', $5, true) IS NOT NULL THEN $4::jsonb END)
+       ON CONFLICT (user_id, writer) DO UPDATE SET refusals = it.refusals || excluded.refusals
+       WHERE it.number < $3 AND NOT it.refusals @> excluded.refusals`,
+      [user, writer, number, JSON.stringify({ failing: { [number]: storable(reason) } }), LOCK_TIME],
     )
-    return rows[0]!.lasted === "yes"
   }
 
   try {
-    await transact(refusal == null ? undefined : `${refusal}`, args).catch(async (error) => {
-      const isFinal = error instanceof Refusal || isRejection(error)
-      if (!isFinal && !isDenial(error)) throw error
-      await database.query("ROLLBACK")
-      if (!isFinal && !(await hasLasted(reasonFor(error)).catch(() => false))) throw error
-      await transact(error instanceof Refusal ? error.message : reasonFor(error), args)
+    await transact(refusal == null ? undefined : `${refusal}`, args).catch(async (failure) => {
+      if (!(failure instanceof HandlerFailure)) throw failure
+      const reason = await judge(failure).catch(() => undefined)
+      if (reason === undefined) throw failure
+      await transact(reason, args)
     })
   } catch (error) {
     isBroken = await database.query("ROLLBACK").then(
       () => false,
       () => true,
     )
-    throw error
+    throw error instanceof HandlerFailure ? error.error : error
   } finally {
     database.release(isBroken)
     database.off("error", ignore)
   }
 }
+
+const storable = (reason: string) => reason.slice(0, MAX_REASON).replace(/[\0\p{Surrogate}]/gu, "\ufffd")
 
 /** JSON can always be copied. If an app has put something else among the arguments, both runs share them. */
 function copyOf(args: unknown): unknown {

@@ -2,9 +2,9 @@
 //
 //   writes/pending.ts                        which writes are pending
 //   writes/author.ts, present.ts             whose they are
-//   writes/organizations.ts, holds.ts        which of them must not be sent
+//   writes/organizations.ts, holds.ts        which of them are held, and why
 //   writes/outbox.ts, stored.ts, saved.ts    keeping them
-//   writes/sender.ts                         getting them to the API
+//   writes/sender.ts, failures.ts            getting them to the API
 //   writes/writers.ts, floor.ts              which of them the rows include
 //   writes/draft.ts, placing.ts, totals.ts   what they would do to each query
 //   server.ts                                the API's side
@@ -14,6 +14,7 @@ import type { LiveClient } from "./client.js"
 import type { ClientParts } from "./parts.js"
 import type { Guess, Writes, WritesOptions } from "./writes/api.js"
 import { printJson } from "./writes/json.js"
+import { checkClaims } from "./writes/organizations.js"
 import { PendingWrites } from "./writes/pending.js"
 
 export * from "./writes/api.js"
@@ -23,14 +24,12 @@ export function createWrites<Guesses extends Record<string, Guess>>(
   client: Client,
   options: WritesOptions<Guesses>,
 ): Writes<Guesses> {
-  const { url, send, guesses, writers, organizationClaims = [] } = options
+  const { url, send, guesses, writers, organizationClaims } = options
   if (!url === !send) throw new TypeError("createWrites needs either a `url` or a `send` function")
   if (!guesses || Object.values(guesses).some((guess) => typeof guess !== "function")) {
     throw new TypeError("`guesses` must have a function for each write, which may do nothing")
   }
-  if (!Array.isArray(organizationClaims) || !organizationClaims.every((it) => isClaim(it?.claim ?? it))) {
-    throw new TypeError("`organizationClaims` must be an array of claims' names or JSON pointers")
-  }
+  checkClaims(organizationClaims)
   return lay(client as LiveClient, (parts) => {
     const { fetch = globalThis.fetch, user } = parts.options
     if (typeof writers === "object" && "url" in writers && !user) {
@@ -44,9 +43,6 @@ export function createWrites<Guesses extends Record<string, Guess>>(
     })
   }) as Writes as Writes<Guesses>
 }
-
-/** In a JSON pointer, `~` begins `~0` or `~1`. */
-const isClaim = (name: unknown) => typeof name === "string" && !/^\/?$|^\/.*~(?![01])/.test(name)
 
 function lay(client: LiveClient, make: (parts: ClientParts) => PendingWrites): PendingWrites {
   const parts = client.parts()

@@ -237,7 +237,7 @@ phoneStory("a new query is answered from open queries, kept ones and pending wri
     add: (tables: Tables, id: string) => tables.insert("mine", { id, owner: "ada", n: "9" }),
     note: (tables: Tables, id: string) => tables.update("mine", { id, note: "!" }),
   }
-  const writes = createWrites(world.client, { guesses, send: () => new Promise(() => {}) })
+  const writes = createWrites(world.client, { organizationClaims: [], guesses, send: () => new Promise(() => {}) })
   await world.run()
   assert.equal(await phone.shows(byId("1")), "loading ", "it has never seen the shape's columns")
   await phone.visit("mine:3:9")

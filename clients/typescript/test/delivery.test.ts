@@ -39,8 +39,18 @@ function breakable({ browser: { records } }: Delivery, { random }: World): (call
   }
 }
 
-/** Returns how many saved writes were applied. A phone also polls, keeps closed queries, and is paused. */
-async function writeAtRandom(delivery: Delivery, world: World, isPhone = false): Promise<number> {
+/** Why writes have been held, in any run. */
+const reasons = new Set<string>()
+
+/**
+ * Returns how many saved writes were applied. A phone also polls, keeps closed queries, and is paused. If faults may last,
+ * writes are held, and the app releases or cancels them.
+ */
+async function writeAtRandom(
+  delivery: Delivery,
+  world: World,
+  { isPhone = false, lasts = false } = {},
+): Promise<number> {
   const [{ random, clock }, { pages, browser }] = [world, delivery]
   const any = <Item>(items: Iterable<Item>): Item | undefined => [...items][random([...items].length || 1)]
   const breakStore = breakable(delivery, world)
@@ -66,6 +76,11 @@ async function writeAtRandom(delivery: Delivery, world: World, isPhone = false):
     (apply) => offline().finally(() => setTimeout(apply, random(3000))),
     async () => new Response("Forbidden", { status: [403, 404, 502][random(3)] }),
   ]
+  const firewall: Route = async (apply, { args }) => (args ? new Response("", { status: 403 }) : apply())
+  // No client can survive a false 200 for a commit that a failover then undoes, so a run has one or the other.
+  const hasFallback = lasts && random(2) === 0
+  const fallback: Route = async () => new Response("<!doctype html>", { status: hasFallback ? 200 : 502 })
+  const resolveHolds = (page: Page) => page.resolveHolds(() => random(2) === 0)
   const flaky: Route = (...given) => any(routes)!(...given)
   const write = inPage((page) => page.write(random(8) === 0))
   const actions = [
@@ -87,7 +102,7 @@ async function writeAtRandom(delivery: Delivery, world: World, isPhone = false):
       hasNetwork = delivery.route !== offline
     },
     () => breakStore(random(2) ? [] : ["read", "owners", "write", "commit"].filter(() => random(2))),
-    () => (random(3) ? delivery.promoteStandby() : delivery.cutOffStandby()),
+    () => (random(3) || hasFallback ? delivery.promoteStandby() : delivery.cutOffStandby()),
   ]
   const glance = ({ tab: { client } }: Page) => {
     const query = client.query("least", { local: true })
@@ -97,10 +112,22 @@ async function writeAtRandom(delivery: Delivery, world: World, isPhone = false):
     inPage(({ tab }) => tab.client[it]()),
   )
   if (isPhone) actions.push(...controls, inPage(glance))
+  if (lasts) {
+    delivery.isEarlier = random(3) === 0
+    actions.push(
+      ...[6000, 12_000].map((time) => () => world.run(time)),
+      () => void Object.assign(delivery, { failure: random(3) ? undefined : "permission denied" }),
+      () => void Object.assign(delivery, { route: any([firewall, fallback, direct, direct])! }),
+      inPage(resolveHolds),
+    )
+  }
   open()
-  for (let steps = 0; steps < 200; steps++) await any(actions)!()
+  for (let steps = 0; steps < 200; steps++) {
+    await any(actions)!()
+    for (const { writes } of pages) for (const { reason } of writes.held) reasons.add(reason)
+  }
 
-  ;[delivery.route, hasNetwork] = [direct, true]
+  ;[delivery.route, delivery.failure, hasNetwork] = [direct, undefined, true]
   delivery.promoteStandby()
   breakStore([])
   for (const { tab } of pages) tab.wake()
@@ -109,7 +136,10 @@ async function writeAtRandom(delivery: Delivery, world: World, isPhone = false):
   for (let visits = 0; delivery.stored.length > 0 && visits < 60; visits++) {
     for (const page of pages) page.crash()
     cookie = sessions[visits % sessions.length]!
-    open()
+    const page = open()
+    await world.run(5000)
+    if (page.writes.held.length === 0) continue
+    resolveHolds(page)
     await world.run(5000)
   }
   delivery.judge()
@@ -132,8 +162,20 @@ test("so it is on a phone", async () => {
   const script = await scriptWith()
   for (const seed of seeds.slice(0, COUNT / 3)) {
     const failed = (cause: unknown) => Promise.reject(new Error(`seed ${seed} failed`, { cause }))
-    await deliver(seed, script, (delivery, world) => writeAtRandom(delivery, world, true)).catch(failed)
+    await deliver(seed, script, (delivery, world) => writeAtRandom(delivery, world, { isPhone: true })).catch(failed)
   }
+})
+
+const underLastingFaults = (delivery: Delivery, world: World) => writeAtRandom(delivery, world, { lasts: true })
+
+test("so it is while faults last, and writes are held", async () => {
+  const script = await scriptWith()
+  reasons.clear()
+  for (const seed of seeds.slice(0, COUNT)) {
+    const failed = (cause: unknown) => Promise.reject(new Error(`seed ${seed} failed`, { cause }))
+    await deliver(seed, script, underLastingFaults).catch(failed)
+  }
+  for (const reason of ["failing", "overtaken", "organization"]) assert(reasons.has(reason), `none was ${reason}`)
 })
 
 /** Each fault, and what the judge must say of it. */
@@ -144,7 +186,10 @@ const MUTANTS: Record<string, [RegExp, Patch]> = {
     /was lost/,
     ["outbox.ts", "ids.has(idOf(entry)) || isAmong", "erased || isAmong"],
   ],
-  "a gateway's 403 refuses a write": [/was lost/, ["protocol.ts", "MAX_DENIALS = 12", "MAX_DENIALS = 1"]],
+  "a gateway's 403 refuses a write": [
+    /was lost/,
+    ["sender.ts", "if (response.ok) return", 'if (response.ok) return; if (isWrite && status === 403) return "403"'],
+  ],
   "nobody's write is saved": [/was lost/, ["pending.ts", "() => present.isNobody", "() => false"]],
   "a repeat has a new number": [
     /twice/,
@@ -160,7 +205,10 @@ const MUTANTS: Record<string, [RegExp, Patch]> = {
     ["outbox.ts", "await stored.read(owners)", "await (this.once ??= stored.read(owners).catch(() => {}))"],
   ],
   "any token carries a write": [/another user/, ["pending.ts", "present.isForeign(entry) ||", ""]],
-  "claims are not compared": [/another organization/, ["organizations.ts", "this.#verdict(path))", "false)"]],
+  "claims are not compared": [
+    /another organization/,
+    ["organizations.ts", "this.#declared.some(({ name }) => isNamed(path, name))", "false"],
+  ],
   "a cancellation is not saved": [/was cancelled/, ["outbox.ts", "if (entry.time < Infinity)", "if (false)"]],
 }
 

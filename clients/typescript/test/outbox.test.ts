@@ -10,7 +10,7 @@ import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
 import type { ModelRow } from "./model/database.js"
 import { type Delivery, deliver, direct, offline, type Page, type Session, tokenFor } from "./model/delivery.js"
-import { ENGINE, PROXY } from "./model/engine.js"
+import { ENGINE } from "./model/engine.js"
 import { throughGateway, type World } from "./model/world.js"
 
 const SCRIPT = await scriptWith()
@@ -59,18 +59,12 @@ for (const [from, to, hasUser] of [
 ] as [Session, Session, boolean?][]) {
   story(
     `a write under ${JSON.stringify(from)} waits under ${JSON.stringify(to)}${hasUser ? " with `user`" : ""}`,
-    async (api, world) => {
-      world.engine.claims = [
-        "/sub",
-        "/org_id",
-        "/clinic",
-        "/app/companyId",
-        "/organization",
-        "/company_id",
-        "/orgs/0",
-        "/a~1b~0",
-      ]
-      const page = await writeOffline(api, api.open({ ...ADA, ...from }, hasUser ? { user: () => "ada" } : {}))
+    async (api) => {
+      const [first] = Object.keys({ ...from, ...to })
+      const claim = { app: "/app/companyId", orgs: "/orgs/0", "a/b~": "/a~1b~0" }[first!] ?? first!
+      const organizationClaims = [{ claim, optional: true }]
+      const home = { ...ADA, ...from }
+      const page = await writeOffline(api, api.open(home, hasUser ? { user: () => "ada" } : {}, { organizationClaims }))
       page.become({ ...ADA, ...to })
       await goOnline(api, [])
       assert.match(`${page.writes.error}`, /organization/)
@@ -80,64 +74,27 @@ for (const [from, to, hasUser] of [
   )
 }
 
-knownIssue("a write stays in its organization if only the API goes by that claim", /another organization/, () =>
-  deliver(3, SCRIPT, async (api, world) => {
-    world.engine.claims = ["/sub"]
-    const page = await writeOffline(api, api.open({ ...ADA, company: "acme" }))
-    page.become({ ...ADA, company: "rival" })
-    api.route = direct
-    await world.run(15_000)
-    page.become({ ...ADA, company: "acme" })
+story("a client cannot write until the app has said which claims name an organization", async (api) => {
+  assert.throws(() => api.open(ADA, {}, { organizationClaims: undefined }), /needs `organizationClaims`.*or \[\]/)
+  for (const claim of ["", "/", "/a~2", 7 as never])
+    assert.throws(() => api.open(ADA, {}, { organizationClaims: [claim] }), /names or JSON pointers/)
+})
+
+story(
+  "a claim that the app has not named holds no write, whether it changes at each call or at a renewal",
+  async (api) => {
+    let count = 0
+    const page = await writeOffline(api, api.open(ADA, { token: () => tokenFor({ ...ADA, count: count++ }) }))
     await goOnline(api, [1])
-    api.judge()
-  }),
+    page.crash()
+    ;(await writeOffline(api, api.open({ ...ADA, refreshTokenHash1: "a" }))).crash()
+    const next = api.open({ ...ADA, refreshTokenHash1: "b" })
+    await goOnline(api, [1, 2])
+    assert.deepEqual([page.told, next.told], [[], []])
+  },
 )
 
-story("a claim that no shape uses holds no write, whether it changes at each call or at a renewal", async (api) => {
-  let count = 0
-  const page = await writeOffline(api, api.open(ADA, { token: () => tokenFor({ ...ADA, count: count++ }) }))
-  await goOnline(api, [1])
-  page.crash()
-  ;(await writeOffline(api, api.open({ ...ADA, refreshTokenHash1: "a" }))).crash()
-  const next = api.open({ ...ADA, refreshTokenHash1: "b" })
-  await goOnline(api, [1, 2])
-  assert.deepEqual([page.told, next.told], [[], []])
-})
-
-story("a write under other claims waits for the engine's answer, and not for an earlier one", async (api, world) => {
-  let isDown = false
-  const fetch: typeof world.engine.fetch = (url, init) =>
-    isDown && url.endsWith("/v1/shapes") ? offline() : world.engine.fetch(url, init)
-  ;(await writeOffline(api, api.open({ ...ADA, clinic: 1 }))).crash()
-  ;[isDown, world.engine.claims] = [true, ["/clinic"]]
-  const page = api.open({ ...ADA, clinic: 2 }, { fetch })
-  await goOnline(api, [])
-  assert.match(`${page.writes.error}`, /has yet to say which claims.*fetch failed/)
-  isDown = false
-  await goOnline(api, [])
-  assert.deepEqual(heldIn(page), ["1 organization /clinic"])
-})
-
-story("a write can be released if the engine is live and will not name its claims", async (api, world) => {
-  const fetch: typeof world.engine.fetch = async (url, init) =>
-    url.endsWith("/v1/shapes") ? new Response("", { status: 503 }) : world.engine.fetch(url, init)
-  ;(await writeOffline(api, api.open({ ...ADA, hash: 1 }))).crash()
-  const page = api.open({ ...ADA, hash: 2 }, { fetch })
-  await goOnline(api, [])
-  assert.deepEqual(heldIn(page), ["1 organization /hash"])
-  page.writes.release(page.writes.held[0]!.id)
-  await goOnline(api, [1])
-})
-
-story("a claim that OpenID Connect renews makes no write wait for the engine", async (api, world) => {
-  const fetch: typeof world.engine.fetch = (url, init) =>
-    url.endsWith("/v1/shapes") ? offline() : world.engine.fetch(url, init)
-  ;(await writeOffline(api, api.open({ ...ADA, sid: 1, uti: 1 }, { fetch }))).crash()
-  api.open({ ...ADA, sid: 2, uti: 2 }, { fetch })
-  await goOnline(api, [1])
-})
-
-story("a device that starts offline remembers which claims count", async (api, world) => {
+story("a device that starts offline knows which writes are held", async (api, world) => {
   ;(await writeOffline(api, api.open({ ...ADA, company: "acme", hash: 1 }))).crash()
   const pages = ["acme", "rival"].map((company) =>
     api.open({ ...ADA, company, hash: 2 }, { fetch: offline, transport: "sse" }),
@@ -163,42 +120,50 @@ story("a held write is listed, and is released only into the organization that i
   assert.deepEqual([api.applied[0]!.company, page.pending, heldIn(page), api.stored], ["rival", [], [], []])
 })
 
-for (const [how, why] of [
-  ["a query goes through a proxy", /your own server.*organizationClaims/],
-  ["the engine names no claims", /GET \/v1\/shapes.*organizationClaims/],
-] as const) {
-  story(`if ${how}, any claim holds a write until the app names its own`, async (api, world) => {
-    const open = (claims: object, more = {}) => api.open({ ...ADA, ...claims }, { user: () => "ada" }, more)
-    if (how.includes("engine")) world.engine.claims = undefined
-    const first = open({ clinic: 1, hash: 1 })
-    // No later page opens it.
-    if (how.includes("proxy")) first.tab.client.query({ url: `${PROXY}/mine` })
-    ;(await writeOffline(api, first)).crash()
-    const second = open({ clinic: 2, hash: 2, sid: 2 })
-    await goOnline(api, [])
-    assert.deepEqual(heldIn(second), ["1 organization /clinic,/hash"])
-    assert.match(`${second.told}`, why)
-    open({ clinic: 2, hash: 2 }, { organizationClaims: ["clinic"] })
-    await goOnline(api, [])
-    open({ clinic: 1, hash: 2 }, { organizationClaims: ["clinic"] })
-    await goOnline(api, [1])
-  })
-}
-
-story("a claim that the app names and no token has is an error, unless it is optional", async (api) => {
-  const open = (clinic: number, claim: string | { claim: string; optional: true }) =>
-    api.open({ ...ADA, clinic }, {}, { organizationClaims: [claim] })
+story("a claim that the app names and the token lacks is an error, and all claims then count", async (api) => {
+  const open = (clinic: number, claim: string) => api.open({ ...ADA, clinic }, {}, { organizationClaims: [claim] })
   const first = await writeOffline(api, open(1, "klinic"))
   assert.match(`${first.told}`, /^TypeError: `organizationClaims` names klinic/)
   first.crash()
   const second = open(2, "klinic")
   await goOnline(api, [])
   assert.match(`${second.writes.error}`, /names klinic/)
-  const third = open(2, { claim: "klinic", optional: true })
+  open(1, "clinic")
   await goOnline(api, [1])
-  assert.deepEqual(third.told, [])
-  for (const claim of ["", "/", "/a~2", 7 as never]) assert.throws(() => open(1, claim), /names or JSON pointers/)
 })
+
+for (const [claim, isReported] of [
+  ["orgId", true],
+  ["tenant", false],
+] as const) {
+  story(`an optional claim that no token has had, such as ${claim}, lets no other claim change`, async (api) => {
+    const organizationClaims = [{ claim, optional: true }]
+    const page = await writeOffline(api, api.open({ ...ADA, org_id: "acme", sid: 1 }, {}, { organizationClaims }))
+    assert.match(`${page.told}`, isReported ? /^TypeError: .*orgId.* It has \/org_id$/ : /^$/)
+    page.become({ ...ADA, org_id: "rival", sid: 2 })
+    await goOnline(api, [])
+    assert.deepEqual(heldIn(page), ["1 organization /org_id"])
+    assert.match(`${page.told}`, RegExp(`names ${claim}, .*misspelt`))
+    page.become({ ...ADA, org_id: "acme", sid: 3 })
+    await goOnline(api, [1])
+  })
+}
+
+story(
+  "a device remembers that a token has had an optional claim, and other claims may then change",
+  async (api, world) => {
+    const open = (claims: object) =>
+      api.open({ ...ADA, ...claims }, {}, { organizationClaims: [{ claim: "org_id", optional: true }] })
+    for (const claims of [{ org_id: "acme" }, { hash: 1 }]) {
+      const page = open(claims)
+      await ("hash" in claims ? writeOffline(api, page) : world.run(3000))
+      page.crash()
+    }
+    const page = open({ hash: 2 })
+    await goOnline(api, [1])
+    assert.deepEqual(page.told, [])
+  },
+)
 
 story("with `user`, a write outlasts a change of issuer if the app leaves that claim out", async (api) => {
   const user = () => "ada"
@@ -216,16 +181,23 @@ story("another issuer's user is another user, whichever claims the app names", a
   await goOnline(api, [1])
 })
 
-story("a tab with an older token sends another tab's write only if it has the same rights", async (api) => {
-  const older = api.open({ ...ADA, iat: 1, sid: 1, role: "member" })
-  ;(await writeOffline(api, api.open({ ...ADA, iat: 2, sid: 2, role: "member" }))).crash()
-  await goOnline(api, [1])
-  ;(await writeOffline(api, api.open({ ...ADA, iat: 3, role: "admin" }))).crash()
-  await goOnline(api, [1])
-  assert.match(`${older.writes.error}`, /newer token/)
-  older.become({ ...ADA, iat: 4, role: "guest" })
-  await goOnline(api, [1, 2])
-})
+for (const claim of ["iat", "exp"]) {
+  story(
+    `a tab whose token has an older ${claim} sends another tab's write only if it has the same rights`,
+    async (api) => {
+      const start = Math.floor(Date.now() / 1000) + (claim === "exp" ? 3600 : -60)
+      const issued = (turn: number, role: string) => ({ ...ADA, [claim]: start + turn, sid: turn, role })
+      const older = api.open(issued(1, "member"))
+      ;(await writeOffline(api, api.open(issued(2, "member")))).crash()
+      await goOnline(api, [1])
+      ;(await writeOffline(api, api.open(issued(3, "admin")))).crash()
+      await goOnline(api, [1], 20_000)
+      assert.match(`${heldIn(older)} ${older.writes.error}`, /^2 organization .*newer token/)
+      older.become(issued(4, "guest"))
+      await goOnline(api, [1, 2])
+    },
+  )
+}
 
 for (const [name, claimsFor] of [
   ["app.scope", (scope) => ({ app: { scope } })],
@@ -234,9 +206,9 @@ for (const [name, claimsFor] of [
   ["https://app.test/org", (org) => ({ "https://app.test/org": org })],
   ["/https:~1~1app.test~1a~0b/id", (id) => ({ "https://app.test/a~b": { id } })],
 ] as [string, (organization: string) => object][]) {
-  story(`the app can add the claim ${name} to those of the shapes`, async (api) => {
+  story(`the app can name the claim ${name}`, async (api) => {
     const home = { ...ADA, company: "acme", ...claimsFor("acme") }
-    const page = await writeOffline(api, api.open(home, {}, { organizationClaims: [name] }))
+    const page = await writeOffline(api, api.open(home, {}, { organizationClaims: ["company", name] }))
     assert.deepEqual(page.told, [])
     for (const other of [claimsFor("rival"), { company: "rival" }]) {
       page.become({ ...home, ...other })
@@ -264,10 +236,10 @@ for (const [kind, tokenOf] of Object.entries({
 }
 
 story(
-  "with no `sub`, a write outlasts a renewal, and is not shown to a user whom the shapes tell apart",
+  "with no `sub`, a write outlasts a renewal, and is not shown to a user whom `author` tells apart",
   async (api, world) => {
-    world.engine.claims = ["/user_id"]
-    const open = (user_id: string, hash: number) => api.open(ADA, { token: sign("key", { user_id, hash }) })
+    const open = (user_id: string, hash: number) =>
+      api.open(ADA, { token: sign("key", { user_id, hash }) }, { author: () => user_id, organizationClaims: [] })
     const first = await writeOffline(api, open("ada", 1))
     first.crash()
     const pages = ["ada", "ben"].map((user) => open(user, 2))
@@ -464,8 +436,9 @@ story("writes go on when the app gains a `user`, and are reported under another 
 })
 
 story("a write that waits for another issuer can be cancelled, and then holds up no other", async (api, world) => {
-  ;(await writeOffline(api, api.open({ ...ADA, iss: "old" }, { user: () => "ada" }))).crash()
-  const page = api.open({ ...ADA, iss: "new" }, { user: () => "ada" })
+  const open = (iss: string) => api.open({ ...ADA, iss }, { user: () => "ada" }, { organizationClaims: ["iss"] })
+  ;(await writeOffline(api, open("old"))).crash()
+  const page = open("new")
   await world.run()
   page.cancel(1)
   page.write()
@@ -487,7 +460,11 @@ for (const [sameApi, outcome] of [
       const tab = api.browser.open("ada", [], { url, fetch, onError: (error) => told.push(error) })
       return {
         tab,
-        writes: tab.script.createWrites(tab.client, { url: apiUrl, guesses: { mark(_, _args: object) {} } }),
+        writes: tab.script.createWrites(tab.client, {
+          organizationClaims: [],
+          url: apiUrl,
+          guesses: { mark(_, _args: object) {} },
+        }),
       }
     }
     api.route = offline
@@ -513,7 +490,14 @@ story("a write goes to the `url` for which it was made, and can be cancelled if 
       return api.route(() => api.apply(write, tokenFor(ADA)).finally(() => posted.push(to)), write)
     }
     const tab = api.browser.open("ada", [], { fetch })
-    return { tab, writes: tab.script.createWrites(tab.client, { url, guesses: { mark(_, _args: object) {} } }) }
+    return {
+      tab,
+      writes: tab.script.createWrites(tab.client, {
+        organizationClaims: [],
+        url,
+        guesses: { mark(_, _args: object) {} },
+      }),
+    }
   }
   api.route = offline
   const first = open("/acme")
@@ -525,6 +509,26 @@ story("a write goes to the `url` for which it was made, and can be cancelled if 
   void writes.cancel(writes.pending[0]!.id)
   await goOnline(api, [1, 3])
   assert.deepEqual(posted, ["/acme", "/rival", "/rival"])
+})
+
+story("a write whose `url` has moved is held, and goes to the present one when it is released", async (api, world) => {
+  function open(url: string) {
+    const fetch: typeof world.engine.fetch = async (to, init) => {
+      if (!to.startsWith("/")) return world.engine.fetch(to, init)
+      return to === "/new" ? api.apply(JSON.parse(`${init.body}`), tokenFor(ADA)) : new Response("", { status: 404 })
+    }
+    const tab = api.browser.open("ada", [], { fetch, onError() {} })
+    const guesses = { mark(_: unknown, _args: object) {} }
+    return { tab, writes: tab.script.createWrites(tab.client, { url, organizationClaims: [], guesses }) }
+  }
+  const first = open("/old")
+  await Promise.all([first.writes.run("mark", { mark: 1 }).saved, world.run()])
+  first.tab.crash()
+  const { writes } = open("/new")
+  await goOnline(api, [], 20_000)
+  assert.match(`${writes.held[0]!.reason} ${writes.held[0]!.message}`, /^organization .* at \/old.*404/)
+  writes.release(writes.held[0]!.id)
+  await goOnline(api, [1])
 })
 
 story("an object in the claims that has only gained a member holds no write", async (api) => {
@@ -693,11 +697,80 @@ for (const call of ["owners", "read"] as const) {
       Object.assign(records, { [call]: () => Promise.reject(new Error("locked")) })
       const page = api.open(ADA)
       page.write()
-      await goOnline(api, [], 18_000)
+      await goOnline(api, [], 4500)
       assert.match(`${page.writes.error}`, /until the store can be read.*locked/)
       Reflect.deleteProperty(records, call)
       await goOnline(api, [1, 2])
       assert.equal(page.writes.error, undefined)
+    },
+  )
+}
+
+story("a write waits for 15 s and more while another tab blocks the store", async (api) => {
+  const { records } = api.browser
+  ;(await writeOffline(api, api.open(ADA))).crash()
+  records.owners = () => new Promise(() => {})
+  api.open(ADA).write()
+  await goOnline(api, [], 15_000)
+  Reflect.deleteProperty(records, "owners")
+  await goOnline(api, [1, 2])
+})
+
+story("a write of a short visit is sent although the store cannot be read", async (api, world) => {
+  const mend = breakStore(api)
+  const page = api.open(ADA)
+  await world.run()
+  page.write()
+  await goOnline(api, [1], 8000)
+  mend()
+})
+
+/** Returns a function that mends it. */
+function breakStore({ browser: { records } }: Delivery): () => void {
+  const fail = () => Promise.reject(new Error("database is locked"))
+  Object.assign(records, { owners: fail, read: fail, write: fail })
+  return () => {
+    for (const name of ["owners", "read", "write"]) Reflect.deleteProperty(records, name)
+  }
+}
+
+for (const fault of ["a stray 200", "an earlier API"]) {
+  story(`a saved write is not applied over one that has passed it, despite ${fault}`, async (api, world) => {
+    api.isEarlier = fault === "an earlier API"
+    ;(await writeOffline(api, api.open(ADA))).crash()
+    const [mend, second] = [breakStore(api), api.open(ADA)]
+    second.write()
+    api.route = async () => new Response("<!doctype html>", { status: api.isEarlier ? 503 : 200 })
+    await world.run(40_000)
+    assert.deepEqual(heldIn(second), ["2 failing"])
+    await goOnline(api, [2])
+    second.crash()
+    mend()
+    const third = api.open(ADA)
+    // The API is quicker than the engine.
+    await world.clock.pass(3000)
+    await goOnline(api, [2])
+    assert.deepEqual(heldIn(third), ["1 overtaken"])
+  })
+}
+
+for (const isEarlier of [false, true]) {
+  story(
+    `a tab that wakes does not apply its write over a later one${isEarlier ? ", with an earlier API" : ""}`,
+    async (api, world) => {
+      api.isEarlier = isEarlier
+      api.browser.losesNewsOfWrites = true
+      const sleeper = await writeOffline(api, api.open(ADA))
+      sleeper.tab.isFrozen = true
+      const [mend, second] = [breakStore(api), api.open(ADA)]
+      second.write()
+      await goOnline(api, [2], 30_000)
+      second.crash()
+      mend()
+      sleeper.tab.wake()
+      await world.clock.pass(3000)
+      await goOnline(api, [2], 30_000)
+      assert.deepEqual(heldIn(sleeper), ["1 overtaken"])
     },
   )
 }
@@ -777,6 +850,23 @@ story("a saved write that is sent while an earlier one cannot be read is not ove
   await goOnline(api, [2])
   assert.deepEqual(heldIn(page), ["1 overtaken"])
 })
+
+for (const unread of ["an earlier write", "a cancellation"]) {
+  story(`a client that has given up its store heeds ${unread} that it cannot read`, async (api, world) => {
+    const { records } = api.browser
+    const first = await writeOffline(api, await writeOffline(api, api.open(ADA)))
+    if (unread === "a cancellation") first.cancel(2)
+    await world.run()
+    first.crash()
+    const [read, lost] = [records.read.bind(records), api.stored.at(unread === "a cancellation" ? -1 : 0)]
+    records.read = (owner) => (owner === lost ? new Promise(() => {}) : read(owner))
+    api.open(ADA)
+    api.route = direct
+    await world.run(60_000)
+    records.read = read
+    await goOnline(api, unread === "a cancellation" ? [1] : [1, 2])
+  })
+}
 
 story("a write follows that of a tab which has told nobody of it", async (api) => {
   api.browser.losesNewsOfWrites = true
@@ -917,35 +1007,68 @@ story("a write whose answer was lost holds up none in another organization, and 
   api.judge()
 })
 
-story("a 403 with no `refusal` refuses a write only if it lasts", async (api, world) => {
-  const page = api.open(ADA)
-  for (const time of [5000, 15_000]) {
-    api.route = async (apply, { args }) => (args ? new Response("not yours", { status: 403 }) : apply())
-    page.write()
-    await world.run(time)
-    await goOnline(api, [1])
+const FAULTS: Record<string, [(api: Delivery) => unknown, RegExp]> = {
+  "a gateway's 403": [
+    (api) => (api.route = async (apply, { args }) => (args ? new Response("not yours", { status: 403 }) : apply())),
+    /403 not yours/,
+  ],
+  "a handler's failure": [(api) => (api.failure = "permission denied"), /permission denied \(500\)/],
+  "an API that cannot be reached while the engine can": [(api) => (api.route = offline), /fetch failed/],
+  "a 200 that is not the API's": [(api) => (api.route = async () => new Response()), /does not show the write/],
+}
+for (const [name, [begin, reason]] of Object.entries(FAULTS)) {
+  for (const isCancelled of [false, true]) {
+    story(
+      `${name} holds a write if it lasts, until ${isCancelled ? "that is cancelled" : "it ends"}`,
+      async (api, world) => {
+        const page = api.open(ADA)
+        await world.run()
+        begin(api)
+        for (const _ of [1, 2]) page.write()
+        await world.run(8000)
+        assert.deepEqual([heldIn(page), page.told], [[], []])
+        await world.run(100_000)
+        assert.deepEqual([heldIn(page)[0], page.pending, page.told.length], ["1 failing", [1, 2], 1])
+        for (const told of [page.writes.held[0]!.message, page.told, page.writes.error]) assert.match(`${told}`, reason)
+        if (isCancelled) page.cancel(1)
+        api.failure = undefined
+        await goOnline(api, isCancelled ? [2] : [1, 2], 30_000)
+        assert.deepEqual([heldIn(page), page.writes.error, api.stored], [[], undefined, []])
+      },
+    )
   }
-  assert.deepEqual(page.told, ["Refusal: 403 not yours"])
+}
+
+story("to be offline holds no write", async (api, world) => {
+  const page = await writeOffline(api, api.open(ADA))
+  page.crash()
+  const next = api.open(ADA, { fetch: offline, transport: "sse" })
+  await world.run(60_000)
+  assert.deepEqual([next.pending, heldIn(next), next.told], [[1], [], []])
 })
 
-story(
-  "writes that are older than their writer's deleted row are refused, and not applied again",
-  async (api, world) => {
-    const first = api.open(ADA)
-    await world.run()
-    api.browser.records.before = (records) => records.get("head") === null && offline()
-    await Promise.all([first.write().confirmed, first.write().confirmed, world.run()])
-    first.crash()
-    api.browser.records.before = () => {}
-    for (const owner of api.browser.records.byOwner.keys())
-      if (/^rows/.test(owner)) api.browser.records.byOwner.delete(owner)
-    world.clock.now += 91 * DAY
-    world.database.commit(({ writers }) => writers.rows.clear())
-    const second = api.open(ADA)
-    await goOnline(api, [1, 2])
-    assert.deepEqual([second.told.filter((it) => /^Refusal: .* 90 days/.test(it)).length, api.stored], [2, []])
-  },
-)
+story("writes that are older than their writer's deleted row are held, and not applied again", async (api, world) => {
+  const first = api.open(ADA)
+  await world.run()
+  api.browser.records.before = (records) => records.get("head") === null && offline()
+  await Promise.all([first.write().confirmed, first.write().confirmed, world.run()])
+  first.crash()
+  api.browser.records.before = () => {}
+  for (const owner of api.browser.records.byOwner.keys())
+    if (/^rows/.test(owner)) api.browser.records.byOwner.delete(owner)
+  world.clock.now += 91 * DAY
+  world.database.commit(({ writers }) => writers.rows.clear())
+  const second = api.open(ADA)
+  await goOnline(api, [1, 2])
+  assert.deepEqual(heldIn(second), ["1 old", "2 old"])
+  assert.match(`${second.told}`, /90 days/)
+  second.cancel(1)
+  await goOnline(api, [1, 2])
+  assert.deepEqual(heldIn(second), ["2 old"])
+  second.cancel(2)
+  await goOnline(api, [1, 2])
+  assert.deepEqual(api.stored, [])
+})
 
 story("a write that was saved while the clock was a year behind is delivered", async (api, world) => {
   const first = api.open(ADA)
@@ -966,6 +1089,23 @@ story("a write that was saved while the clock was a year behind is delivered", a
   api.open(ADA)
   await goOnline(api, [1, 2])
 })
+
+for (const hasIat of [false, true]) {
+  story(
+    `a first write by a clock that is a year behind ${hasIat ? "goes by its token's time" : "is held"}`,
+    async (api, world) => {
+      const session = { ...ADA, iat: hasIat ? Math.floor(Date.now() / 1000) : undefined }
+      world.clock.now -= 365 * DAY
+      ;(await writeOffline(api, api.open(session))).crash()
+      world.clock.now += 365 * DAY
+      const page = api.open(session)
+      await goOnline(api, hasIat ? [1] : [])
+      assert.deepEqual(heldIn(page), hasIat ? [] : ["1 old"])
+      for (const { id } of page.writes.held) page.writes.release(id)
+      await goOnline(api, [1])
+    },
+  )
+}
 
 story("saved rows are shown offline after a crash amid a batch of writes", async (api, world) => {
   const page = api.open(ADA)
@@ -1011,7 +1151,8 @@ for (const format of [1, 2]) {
       api.browser.records.byOwner.set(owner, new Map([["head", head]]))
     // Format 2 has a cancellation of the second write.
     const personal = format === 1 ? [1, 2] : [1]
-    const page = api.open(ADA)
+    const organizationClaims = [{ claim: "org_id", optional: true }]
+    const page = api.open(ADA, {}, { organizationClaims })
     await goOnline(api, personal)
     assert.deepEqual(
       api.stored.filter((owner) => !owner.startsWith("writes at ")),
@@ -1020,7 +1161,7 @@ for (const format of [1, 2]) {
     )
     page.become({ ...ADA, org_id: "acme", role: "admin" })
     await goOnline(api, [...personal, 3, 4])
-    api.open({ ...BEN, org_id: "acme" }, { user: () => "ben" })
+    api.open({ ...BEN, org_id: "acme" }, { user: () => "ben" }, { organizationClaims })
     await goOnline(api, [...personal, 3, 4, 5, 6, 7, 8])
     assert.deepEqual(
       [api.applied.map(({ sub }) => sub), api.stored],
@@ -1062,7 +1203,11 @@ const OPAQUE = `${ENGINE} {"exp":0,"iat":0,"nbf":0,"jti":0}`
 function openThroughGateway(api: Delivery, sub: string, told: unknown[] = []) {
   const onError = (error: unknown) => told.push(error)
   const { script, client } = api.browser.open(sub, [], { ...throughGateway(api.browser.world, sub), onError })
-  return script.createWrites(client, { send: (write) => api.apply(write, tokenFor({ sub })), guesses: { mark() {} } })
+  return script.createWrites(client, {
+    organizationClaims: [],
+    send: (write) => api.apply(write, tokenFor({ sub })),
+    guesses: { mark() {} },
+  })
 }
 
 story("a write of format 1 whose token was no JWT goes only with a user who has its writer", async (api) => {
@@ -1107,7 +1252,15 @@ function openWithCookie(api: Delivery, cookie: { sub: string }, author?: () => s
     onError() {},
   })
   const send = (write: SentWrite) => api.route(() => api.apply(write, tokenFor(cookie)), write)
-  return { client, writes: script.createWrites(client, { send, author, guesses: { mark(_, _args: object) {} } }) }
+  return {
+    client,
+    writes: script.createWrites(client, {
+      organizationClaims: [],
+      send,
+      author,
+      guesses: { mark(_, _args: object) {} },
+    }),
+  }
 }
 
 story("with no token and no `user`, a saved write is not sent with the next user's cookie", async (api, world) => {
@@ -1195,7 +1348,7 @@ story(
     for (const [owner, record] of Object.entries<object>(recorded))
       api.browser.records.byOwner.set(owner, new Map(Object.entries(record)))
     // That build saved no role and no address, and listed only the names under `organization`.
-    world.engine.claims = ["/sub", "/company", "/role", "/email", "/organization"]
+    const more = { organizationClaims: ["company", "organization"] }
     const acme = {
       ...ADA,
       company: "acme",
@@ -1205,12 +1358,12 @@ story(
       hash: 1,
     }
     api.route = offline
-    const first = api.open(acme, { fetch: offline, transport: "sse" })
+    const first = api.open(acme, { fetch: offline, transport: "sse" }, more)
     const mine = first.tab.query("mine")
     await world.run()
     assert.deepEqual([mine.status, mine.rows.length > 0, first.pending], ["behind", true, [1, 2, 3]])
     first.crash()
-    const page = api.open({ ...acme, organization: { rival: { roles: ["a"] } } })
+    const page = api.open({ ...acme, organization: { rival: { roles: ["a"] } } }, {}, more)
     await goOnline(api, [])
     page.become({ ...acme, hash: 2 })
     await goOnline(api, [1, 3])
@@ -1224,6 +1377,21 @@ story(
 
 const openStory = (name: string, reason: RegExp, tell: Parameters<typeof story>[1]) =>
   knownIssue(name, reason, () => deliver(3, SCRIPT, tell))
+
+openStory("a write outlasts a false 200 for a commit that a failover undoes", /was lost/, async (api, world) => {
+  const page = api.open(ADA)
+  await world.run()
+  api.cutOffStandby()
+  api.route = async (apply) => {
+    void apply()
+    return new Response("<!doctype html>")
+  }
+  await Promise.all([page.write().saved, world.run(3000)])
+  api.promoteStandby()
+  api.route = direct
+  await world.run(30_000)
+  api.judge()
+})
 
 openStory("a wrong digit in a write of format 1 goes unseen", /other values/, async (api, world) => {
   const record = saveInFormat1(api, `${ENGINE} [null,"ada"]`, 1)

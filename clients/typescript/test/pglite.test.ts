@@ -401,7 +401,10 @@ test("it keeps pending writes for the next client", async () => {
   const start = () => {
     const options = { url: "http://engine.test", token: sign("key", { sub: "ada" }), fetch: offline }
     const client = createClient({ ...options, transport: "sse", store: pgliteStore(db) })
-    return { client, writes: createWrites(client, { send: offline, guesses: { it(_, _text: string) {} } }) }
+    return {
+      client,
+      writes: createWrites(client, { organizationClaims: [], send: offline, guesses: { it(_, _text: string) {} } }),
+    }
   }
   const first = start()
   await first.writes.run("it", "\0?").saved.finally(() => first.client.close())

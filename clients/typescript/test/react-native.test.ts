@@ -58,7 +58,11 @@ story("an app is connected only in the foreground, and with a network", async (w
 story("an app that goes to the background with a pending write has 10 s to send it", async (world) => {
   let sent = 0
   const send = async () => new Response(`${++sent}`, { status: 503 })
-  const writes = createWrites(world.start({ store: undefined }), { send, guesses: { note() {} } })
+  const writes = createWrites(world.start({ store: undefined }), {
+    organizationClaims: [],
+    send,
+    guesses: { note() {} },
+  })
   const phone = onPhone(world)
   await world.run()
   writes.run("note")

@@ -117,7 +117,9 @@ for (const [name, patch] of Object.entries(MUTANTS)) {
 function story(name: string, tell: (app: App, first: Writer, id: string, world: World) => Promise<void>) {
   test(name, async () => {
     await inApp(3, SCRIPT, async (app, world) => {
-      const first = app.open("ada", { onError: (error) => /disk/.test(`${error}`) || world.errors.push(error) })
+      const first = app.open("ada", {
+        onError: (error) => /disk|keeps failing/.test(`${error}`) || world.errors.push(error),
+      })
       await world.run()
       await tell(app, first, first.queries.mine!.rows[0]!.id as string, world)
     })
@@ -249,7 +251,7 @@ knownIssue("a saved write that is made before the writers have loaded hides no r
 story("a write that waits for its organization is not guessed in another's rows", async (app, first, id, world) => {
   first.tab.crash()
   let token = tokenOf("ada", { org_id: 1 })
-  const { tab, writes, queries } = app.open("ada", { token: () => token, onError: () => {} })
+  const { tab, writes, queries } = app.open("ada", { token: () => token, onError: () => {} }, ["org_id"])
   for (const query of Object.values(queries)) query.close()
   const mine = tab.client.query("mine")
   await world.run()
@@ -271,7 +273,10 @@ story("a guess that throws half way shows nothing of its write", async (app, fir
     tables.insert("mine", { id: "new", note })
     throw new Error("half")
   }
-  const [writes, mine] = [script.createWrites(client, { send: offline, guesses: { set } }), client.query("mine")]
+  const [writes, mine] = [
+    script.createWrites(client, { organizationClaims: [], send: offline, guesses: { set } }),
+    client.query("mine"),
+  ]
   await world.run()
   writes.run("set", "whole")
   const { rows } = mine
@@ -401,7 +406,10 @@ story("a write is not applied as the user whose cookie it comes with", async (ap
   app.apply = apply
   await Promise.all([confirmed, world.run(3000)])
   const { script, client } = app.browser.open()
-  assert.throws(() => script.createWrites(client, { url: "/", writers: { url: "/" }, guesses: {} }), /a `user`/)
+  assert.throws(
+    () => script.createWrites(client, { organizationClaims: [], url: "/", writers: { url: "/" }, guesses: {} }),
+    /a `user`/,
+  )
 })
 
 story(
@@ -423,10 +431,9 @@ story(
 
 story("a write waits for its own organization, whatever the token's other claims", async (app, first, id, world) => {
   first.tab.crash()
-  world.engine.claims = ["/sub", "/app/org_id"]
   let token = tokenOf("ada", { app: { org_id: 1 } })
   const { route } = app
-  const { tab, writes, queries } = app.open("ada", { token: () => token, onError: () => {} })
+  const { tab, writes, queries } = app.open("ada", { token: () => token, onError: () => {} }, ["/app/org_id"])
   for (const query of Object.values(queries)) query.close()
   await world.run(3000)
   app.route = offline

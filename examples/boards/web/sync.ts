@@ -16,6 +16,7 @@ followSwitch(client)
 /** Each guess says what server.ts will do. Every list, count and detail shows that at once, also while offline. */
 export const writes = createWrites(client, {
   url: "/write",
+  organizationClaims: [],
   guesses: {
     add: (tables, task: Omit<Task, "status" | "assignee_id">) => tables.insert("tasks", { ...task, status: "todo", assignee_id: null }),
     move: (tables, task: Pick<Task, "id" | "status" | "rank">) => tables.update("tasks", task),

@@ -7,6 +7,7 @@ export const client = createClient({ url: import.meta.env.VITE_SYNC_URL, token: 
 
 export const writes = session && createWrites(client, {
   url: "/api/write",
+  organizationClaims: [],
   guesses: {
     addList: (tables, list) => tables.insert("lists", list),
     shareList() {},

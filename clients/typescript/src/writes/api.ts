@@ -26,6 +26,11 @@ export interface SentWrite {
   readonly number: number
   /** The write must wait unless the writer's row has reached this number. */
   readonly after: number
+  /**
+   * It takes the place of `after`, which then equals `number`. It comes with a `madeAt` that must be checked, so an API that
+   * knows neither applies nothing.
+   */
+  readonly afterIfChecked?: number
   /** Who made it. It must not be applied as another user's, whose cookie the browser may have by now. */
   readonly user?: string
   readonly name: string
@@ -49,11 +54,11 @@ export interface WritesOptions<Guesses> {
    */
   author?: () => string | number | null | undefined
   /**
-   * A write waits while a claim that the engine's shapes use differs from when it was made. These are further claims that say
-   * in which organization a user acts, as names or JSON pointers, such as `["org_id", "/app/tenant"]`. One that the token lacks
-   * is an error, unless it is `optional`. If any query goes through your proxy, all claims count until this is given.
+   * The token's claims by which your API knows in which organization a user acts, as names or JSON pointers, such as
+   * `["org_id", "/app/tenant"]`, or `[]` if it goes by none. A write is held while one differs from when it was made. One that
+   * the token lacks is an error, unless it is `optional`. Until some token on the device has had it, all claims count.
    */
-  organizationClaims?: readonly (string | { claim: string; optional?: boolean })[]
+  organizationClaims: readonly (string | { claim: string; optional?: boolean })[]
   guesses: Guesses
 }
 
@@ -65,12 +70,14 @@ export interface PendingWrite {
 }
 
 /**
- * - `organization`: the token may be for another organization than the write was made in.
+ * - `failing`: the write has been failing for 10 s, and is tried again until it succeeds or is cancelled.
+ * - `organization`: the token or the `url` may be for another organization than the write was made in.
  * - `user`: nothing shows that the token is that of the client's `user`.
  * - `unknown`: the write was saved without its author, and may be another user's. Its `args` are withheld.
  * - `overtaken`: later writes were sent while a device's store could not be read.
+ * - `old`: it is about 90 days old or more, and may have been applied already.
  */
-export type HoldReason = "organization" | "user" | "unknown" | "overtaken"
+export type HoldReason = "failing" | "organization" | "user" | "unknown" | "overtaken" | "old"
 
 export interface HeldWrite extends PendingWrite {
   readonly reason: HoldReason
@@ -90,7 +97,7 @@ export interface Write {
 export interface WritesSnapshot {
   /** The user's writes that are neither confirmed nor refused, from all tabs and earlier visits, in order. */
   readonly pending: readonly PendingWrite[]
-  /** The writes that are not sent, since that might misfile them. All but the `unknown` are `pending` too. */
+  /** The writes that keep failing, or are not sent since that might do harm. All but the `unknown` are `pending` too. */
   readonly held: readonly HeldWrite[]
   /** Why they are not getting through. The client keeps trying. */
   readonly error?: Error

@@ -2,7 +2,6 @@
 
 import { checksum } from "../checksum.js"
 import { claimsOf, isVolatile, outlastsRenewal, subjectIn } from "../identity.js"
-import { wasLeftOut } from "./left-out.js"
 
 /** By path, such as `/app_metadata/org_id`. A slash in a name is not escaped. */
 export type Claims = Readonly<Record<string, string | readonly string[]>>
@@ -16,8 +15,8 @@ export interface Author {
   claims?: Claims
   /** The names of each object's objects that have no claim, as in `"organization": {"acme": {}}`. */
   members?: Claims
-  /** The token's `iat`, and a checksum of all that it says of its user, roles included. */
-  issue?: { at: number; rights: number }
+  /** The token's `iat` or else its `exp`, and a checksum of all that it says of its user, roles included. */
+  issue?: { at?: number; until?: number; rights: number }
   /** Earlier builds did not set it, and left out some claims of a token with a `sub`. */
   isWhole?: boolean
   /** Format 1 recorded only the claims whose paths match this pattern, and no lists. */
@@ -42,12 +41,16 @@ export function authorOf(token: string | undefined): Author {
   const author = authorWith(claims)
   const lasting = Object.entries(author.claims!).filter(([path]) => !isVolatile(path.slice(1)))
   const rights = checksum(JSON.stringify(lasting.sort()), 0)
-  return { ...author, issue: typeof claims.iat === "number" ? { at: claims.iat, rights } : undefined }
+  const { iat: at, exp: until } = claims
+  const time = typeof at === "number" ? { at } : typeof until === "number" ? { until } : undefined
+  return { ...author, issue: time && { ...time, rights } }
 }
 
 /** Whether the present token is from before a change of rights that the author's has. The API might refuse the write for good. */
-export const isOutdated = ({ issue: present }: Author, { issue: authors }: Author): boolean =>
-  present !== undefined && authors !== undefined && present.at < authors.at && present.rights !== authors.rights
+export function isOutdated({ issue: present }: Author, { issue: authors }: Author): boolean {
+  if (!present || !authors || present.rights === authors.rights) return false
+  return (["at", "until"] as const).some((time) => (present[time] ?? Infinity) < (authors[time] ?? 0))
+}
 
 export function authorWith({ sub, ...others }: Record<string, unknown>): Author {
   const members: Record<string, string[]> = {}
@@ -78,18 +81,19 @@ export function differences(author: Author, present: Author, verdicts: Verdicts)
     const [was, is] = [before![path], now![path]]
     if (JSON.stringify(was) === JSON.stringify(is) || !outlastsRenewal(path.slice(1))) return false
     if (author.recorded && (Array.isArray(is) || !new RegExp(author.recorded, "i").test(path))) return false
-    if (isUnrecorded(path, author, present) || isUnrecorded(path, present, author)) return verdicts(path) === true
+    if (isAbridged(path, author, present) || isAbridged(path, present, author)) return false
     return verdicts(path) ?? (!isPartOf(was, is) && !isPartOf(is, was))
   })
 }
 
-/** Whether two authors differ at this path only since an earlier build saved the first. */
-function isUnrecorded(path: string, { isWhole, subject, claims, members }: Author, other: Author): boolean {
-  if (isWhole || subject === undefined || path in claims!) return false
-  // That build took an object for empty if it had left out all of its claims.
-  const names = members?.[path] as readonly string[] | undefined
-  const isThere = (name: string) => Object.keys(other.claims!).some((it) => it.startsWith(`${path}/${name}/`))
-  return names?.every(isThere) ?? wasLeftOut(path)
+/** `4bf6f264` left out roles and the like, and so had only the name of an object that had nothing else. */
+function isAbridged(path: string, { isWhole, subject, members = {} }: Author, other: Author): boolean {
+  if (isWhole || subject === undefined) return false
+  return Object.entries(members).some(([parent, names]) => {
+    const objects = [names].flat().map((name) => `${parent}/${name}/`)
+    if (path !== parent) return objects.some((it) => path.startsWith(it))
+    return objects.every((it) => Object.keys(other.claims!).some((claim) => claim.startsWith(it)))
+  })
 }
 
 /** A list that has only gained or only lost some items says where its user may act, and not where they are acting. */

@@ -1,23 +1,13 @@
-// On the API's side: keeps a handler's statements inside its transaction, and tells a rejected write from a passing fault.
+// On the API's side: keeps a handler's statements inside its transaction, and finds which of them has failed it.
 
-import type { Connection } from "../server.js"
-import { Refusal } from "./api.js"
+import type { Connection } from "./connection.js"
 import { type Isolation, Nesting, UNDO } from "./nesting.js"
+import { type Failure, isRefusal, type Rejection, rejectionIn } from "./verdicts.js"
 
 declare const process: { nextTick(callback: () => void): void }
 
-type Statement = string | { text?: string }
+type Statement = string | { text?: string; values?: unknown }
 type Callback = (error: unknown, result?: unknown) => void
-
-/** What node-postgres says of an error. */
-interface Failure {
-  message?: string
-  code?: string
-  severity?: string
-  routine?: string
-  where?: string
-  cause?: Failure
-}
 
 /** In milliseconds. */
 const HEARTBEAT = 5000
@@ -26,45 +16,18 @@ const MAX_BEATS = 120
 const BEAT = ";"
 const IN_DOUBT =
   "a ROLLBACK may have undone another part of the handler. To go on after one, send the transaction's statements " +
-  "one at a time, with nothing beside it, and wait for nothing else between them"
+  "one at a time, with nothing beside it, and wait for anything else at no more than one place in it"
 const SERIALIZATION_FAILURE = "40001"
 const IN_FAILED_TRANSACTION = "25P02"
-const INSUFFICIENT_PRIVILEGE = "42501"
 const NO_SUCH_SAVEPOINT = "3B001"
-/**
- * A wrapper may keep only the code. But Node's own codes, such as EPIPE, and other services', such as 20503, have no severity
- * either, so without one only the commonest rejections count.
- */
-const COMMON = /^(2[23]...|44000|54000|P0001)$/
-/** The connection, a conflict with another transaction, or the server's state. A `RAISE` of these asks for another try. */
-const PASSING = /^(08|25|40|5[3578]|XX)...$/
-/** These classes are about the schema, the privileges or the handler's SQL, which a deploy may be about to mend. */
-const DEFINED = /^(0[1-39ABFLPZ]|10|2[468BD]|3[4BDF]|42|72|F0|HV)...$/
-/** Within those, these routines judge the write: a policy, a `RAISE`, and the parsers of searches and paths. */
-const JUDGES = /^(ExecWithCheckOptions|exec_stmt_raise|makepol|prssyntaxerror)$|tsquery|tsvector|jsonpath/
-/** Where an error is if a value cannot be parsed, whichever SQLSTATE its type gives. */
-const PARAMETER = /portal.* parameter \$\d/
 
-/** A query builder may have wrapped Postgres's error. */
-const unwrapped = (error: Failure | undefined): Failure => (error?.cause?.severity ? error.cause : error) ?? {}
-
-/** What the user is told of a rejection. A wrapper's own message may have the handler's SQL and its values. */
-export function reasonFor(error: Failure): string {
-  const { severity, message, code } = unwrapped(error)
-  return (severity && message) || `Postgres has rejected the write, with the code ${code}`
+/** A handler has failed. If Postgres's `rejection` of one of its statements is the cause, `error` may only wrap that. */
+export class HandlerFailure {
+  constructor(
+    readonly error: unknown,
+    readonly rejection: Rejection | undefined = rejectionIn(error as Failure),
+  ) {}
 }
-
-/** Whether Postgres has rejected the write itself. */
-export function isRejection(error: Failure | undefined): boolean {
-  const { code = "", severity, routine = "", where = "" } = unwrapped(error)
-  if (!severity) return COMMON.test(code)
-  if (!/^[0-9A-Z]{5}$/.test(code) || PASSING.test(code)) return false
-  // The same write would get any of the rest again, such as a bad value, a broken constraint, a limit or an app's own code.
-  return !DEFINED.test(code) || JUDGES.test(routine) || PARAMETER.test(where)
-}
-
-/** Whether a privilege is missing. That is a verdict on the write if it lasts, and otherwise a deploy's late `GRANT`. */
-export const isDenial = (error: Failure | undefined): boolean => unwrapped(error).code === INSUFFICIENT_PRIVILEGE
 
 /** Whether a library's error has Postgres's among its properties, or theirs. */
 const holds = (error: unknown, failure: Failure, depth = 4): boolean =>
@@ -73,11 +36,17 @@ const holds = (error: unknown, failure: Failure, depth = 4): boolean =>
     (error instanceof Error || Array.isArray(error)) &&
     Object.getOwnPropertyNames(error).some((name) => holds(Reflect.get(error, name), failure, depth - 1)))
 
+/** node-postgres also takes an object with a `text`, which is what query builders pass. */
+function contentOf(sql: Statement, [given]: unknown[]): { text: string; values: unknown[] } {
+  const { text = "", values } = typeof sql === "string" ? { text: sql, values: given } : (sql ?? {})
+  return { text, values: [given, values].find(Array.isArray) ?? [] }
+}
+
 /**
  * Lends a handler the connection until it has ended. A branch of it may run on, as under `Promise.all` when another has
  * thrown. That branch's statements would come after the `ROLLBACK`, and commit by themselves or join another request's.
  *
- * With `keepsAlive`, an empty statement shows Postgres that a handler which waits for another service has not frozen.
+ * It rejects with a `HandlerFailure`. With `keepsAlive`, an empty statement shows Postgres that a handler which waits for another service has not frozen.
  */
 export async function runHandler(
   database: Connection,
@@ -88,7 +57,7 @@ export async function runHandler(
   const running = new Set<Promise<unknown>>()
   let failure: Failure | undefined
   /** The same as Postgres sent it. Knex adds the SQL to its message. */
-  let original: Failure | undefined
+  let original: Rejection | undefined
   /** Why only a new transaction can do the write, whatever the handler makes of that. */
   let fatal: unknown
   let isOver = false
@@ -97,19 +66,20 @@ export async function runHandler(
   let beats = 0
   const nesting = new Nesting(isolation)
 
-  /** node-postgres also takes an object with a `text`, which is what query builders pass. */
   function send(sql: Statement, rest: unknown[]) {
-    const given = typeof sql === "string" ? sql : sql?.text
-    let text: string | undefined
+    const { text: given, values } = contentOf(sql, rest)
+    let text: string
     try {
-      text = given && nesting.rewrite(given, given === BEAT || (isAnswering && running.size === 0))
+      const rewritten = nesting.rewrite(given, values, given === BEAT || (isAnswering && running.size === 0))
+      if (rewritten.before) follow(database.query(rewritten.before))
+      text = rewritten.text
     } catch (error) {
       fatal = error
       return Promise.reject(error)
     }
     const confined = text === given ? sql : typeof sql === "string" ? text : { ...sql, text }
     const result = database.query(confined as string, ...(rest as []))
-    if (!text?.trimStart().startsWith(UNDO)) return result
+    if (!text.trimStart().startsWith(UNDO)) return result
     // A `catch` may roll back what has not begun. That fails the write, and must not hide what the handler then throws.
     return Promise.resolve(result).catch((error: Failure) => {
       if (error?.code !== NO_SUCH_SAVEPOINT) throw error
@@ -123,10 +93,15 @@ export async function runHandler(
     // Knex passes a callback, and node-postgres would then return nothing that says how the statement ends.
     const callback = typeof rest.at(-1) === "function" && !Object(sql).submit ? (rest.pop() as Callback) : undefined
     const result = isOver || fatal ? Promise.reject(new Error("the write's transaction has ended")) : send(sql, rest)
+    follow(result, contentOf(sql, rest))
+    return callback ? void Promise.resolve(result).then((it) => callback(null, it), callback) : result
+  }
+
+  function follow(result: unknown, sent?: Rejection["sent"]) {
     const end = (error?: Failure) => {
       running.delete(ended)
       if (error && error.code !== IN_FAILED_TRANSACTION)
-        [failure, original] = [error, Object.assign(new Error(error.message), error)]
+        [failure, original] = [error, { ...error, message: error.message, sent }]
       if (error?.code === SERIALIZATION_FAILURE) fatal ??= error
       isAnswering = nesting.isOpen
       // This comes after all that the result wakes, and before any timer or other reply.
@@ -134,7 +109,6 @@ export async function runHandler(
     }
     const ended: Promise<void> = Promise.resolve(result).then(() => end(), end)
     running.add(ended)
-    return callback ? void Promise.resolve(result).then((it) => callback(null, it), callback) : result
   }
 
   // Kysely releases each connection that it has used. The next request would then run inside this one's transaction.
@@ -161,15 +135,13 @@ export async function runHandler(
     if (failure) await database.query("SELECT")
     if (nesting.isInDoubt) throw new Error(IN_DOUBT)
   } catch (error) {
-    if (fatal || !failure || error instanceof Refusal) throw fatal ?? error
-    const { code, message } = unwrapped(error as Failure)
+    if (fatal || !failure || isRefusal(error)) throw new HandlerFailure(fatal ?? error)
+    const { code, message } = rejectionIn(error as Failure) ?? (Object(error) as Failure)
     const isItsEcho = code === IN_FAILED_TRANSACTION
-    if (
-      (isRejection(original) || isDenial(original)) &&
-      (isItsEcho || holds(error, failure) || `${message}`.includes(original!.message!))
-    )
-      throw original
-    throw isItsEcho ? failure : error
+    // A library's error may keep only the code, or only the message.
+    const isItsCause =
+      isItsEcho || holds(error, failure) || code === failure.code || `${message}`.includes(`${original?.message}`)
+    throw new HandlerFailure(isItsEcho ? failure : error, isItsCause ? rejectionIn(original) : undefined)
   } finally {
     clearInterval(heartbeat)
     isOver = true

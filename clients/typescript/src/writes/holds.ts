@@ -1,35 +1,30 @@
-// The writes that wait for the app or its user, since sending them might misfile them, and those that the app has released.
+// Why each write is held, and what the app has released. A held write stays saved until the API has it or the app cancels it.
 
 import type { HoldReason } from "./api.js"
 import type { Author } from "./author.js"
+import type { Failures } from "./failures.js"
+import { Hold } from "./hold.js"
 import type { Outbox } from "./outbox.js"
 import type { Present } from "./present.js"
 import { type Entry, isFor, type Server } from "./saved.js"
-import type { Writers } from "./writers.js"
-
-/** Why a write cannot be sent now. */
-export class Hold extends Error {
-  constructor(
-    message: string,
-    /** The token is the author's, or nothing says otherwise, so it can at least have the write refused. */
-    readonly isAuthors: boolean,
-    /** There is none if the hold will end by itself. */
-    readonly reason?: HoldReason,
-    readonly claims: readonly string[] = [],
-  ) {
-    super(message)
-  }
-}
+import { isOld, type Writers } from "./writers.js"
 
 const UNKNOWN = "a saved write waits to be released or cancelled, since nothing shows whose it is"
 const OVERTAKEN =
   "a saved write waits to be released or cancelled, since later ones were sent while a store could not be read"
+const OLD =
+  "a saved write waits to be released or cancelled, since it is about 90 days old or more by this device's clock, " +
+  "and there is no record of whether it has been applied"
 
 export class Holds {
+  /** The holds that the app has ended for each write. */
+  readonly #waived = new WeakMap<Entry, HoldReason[]>()
+
   constructor(
     private readonly present: Present,
     private readonly outbox: Outbox,
     private readonly writers: Writers,
+    private readonly failures: Failures,
     private readonly server: Server,
     /** Whether the engine has given the rows of the writers for the present token. */
     private readonly areWritersConfirmed: () => boolean,
@@ -41,7 +36,7 @@ export class Holds {
     const author = this.present.authorOf(entry)
     const isNamed = !this.goesByCookie(author) || this.present.hasAuthorId(entry) || this.present.isReleased(entry)
     if (!author.isUnknown && isNamed && this.present.owns(author)) return true
-    if (this.present.isSameWithoutSubject(author)) return true
+    if (this.present.ownsByAuthorId(entry)) return true
     return this.#mayBeAnybodys(entry) && this.writers.rows().has(entry.writer)
   }
 
@@ -54,9 +49,7 @@ export class Holds {
   unclaimed(): Entry[] {
     const others = this.outbox.entries.filter((entry) => this.#mayBeAnybodys(entry) && !this.owns(entry))
     const unsent = new Set(others.filter(({ number }) => number === 1).map(({ writer }) => writer))
-    const isAnothers = (entry: Entry) =>
-      (this.present.isSameWithoutSubject(entry.author) ?? this.present.hasAuthorId(entry)) === false
-    return others.filter((entry) => unsent.has(entry.writer) && !this.outbox.isCancelled(entry) && !isAnothers(entry))
+    return others.filter((it) => unsent.has(it.writer) && !this.outbox.isCancelled(it) && !this.present.disowns(it))
   }
 
   /** Those of the user's pending writes that later ones have passed, or that must follow one which they have. */
@@ -72,10 +65,28 @@ export class Holds {
 
   /** Whether the write must be held if a later one has passed it. */
   mayBeOvertaken(entry: Entry): boolean {
-    const { present, outbox } = this
+    const { outbox } = this
+    if (entry.time === Infinity || this.#isWaived(entry, "overtaken")) return false
+    return !outbox.isCancelled(entry) && !outbox.isOvertaking(entry)
+  }
+
+  /** Whether a write's row may have been deleted for its age, so that only live rows can show whether to send it. */
+  mayBeForgotten(entry: Entry): boolean {
+    // This page has been watching for the row of a write of its own, so that one is old only by a clock that was put right.
     return (
-      entry.time < Infinity && !present.isReleased(entry) && !outbox.isCancelled(entry) && !outbox.isOvertaking(entry)
+      isOld(entry) && !this.#isWaived(entry, "old") && (!this.outbox.isOwn(entry) || this.writers.outcomes.has(entry))
     )
+  }
+
+  /** The hold of a write that the API might apply for a second time. */
+  forgotten(entry: Entry): Hold | undefined {
+    if (this.mayBeForgotten(entry) && this.areWritersConfirmed() && this.writers.mayHaveForgotten(entry))
+      return new Hold(OLD, true, "old")
+  }
+
+  /** Where a write is posted, unless that is the app's present `url`. */
+  addressOf(entry: Entry): string | undefined {
+    return this.present.isReleased(entry) ? undefined : entry.server?.api
   }
 
   /** Why each write is held, for those that are. */
@@ -83,17 +94,46 @@ export class Holds {
     const holds = new Map<Entry, Hold>()
     for (const entry of entries) {
       if (this.outbox.isCancelled(entry) || this.present.isForeign(entry)) continue
-      const hold = overtaken.has(entry) ? new Hold(OVERTAKEN, true, "overtaken") : this.present.hold(entry)
-      if (hold?.reason) holds.set(entry, hold)
+      const barrier = overtaken.has(entry) ? new Hold(OVERTAKEN, true, "overtaken") : this.present.hold(entry)
+      const hold = barrier?.reason ? barrier : (this.forgotten(entry) ?? this.#failing(entry))
+      if (hold) holds.set(entry, hold)
     }
     for (const entry of this.unclaimed()) holds.set(entry, new Hold(UNKNOWN, false, "unknown"))
     return holds
   }
 
   release(entry: Entry, { reason }: Hold) {
+    this.failures.end(entry)
+    if (reason === "overtaken" || reason === "old")
+      return void this.#waived.set(entry, [...(this.#waived.get(entry) ?? []), reason])
     // A writer's writes are all one user's.
     const fellows = this.outbox.entries.filter(({ writer }) => reason === "unknown" && writer === entry.writer)
-    for (const it of [entry, ...fellows]) this.present.release(it, reason === "overtaken")
+    for (const it of [entry, ...fellows]) this.present.release(it)
+  }
+
+  #isWaived(entry: Entry, reason: HoldReason): boolean {
+    return this.#waived.get(entry)?.includes(reason) === true
+  }
+
+  #failing(entry: Entry): Hold | undefined {
+    const error = this.failures.lastingOf(entry)
+    if (!error) return
+    // No newer token has come, and only the app can say that this one will do.
+    if (error instanceof Hold) return new Hold(error.message, true, "organization")
+    const [recorded, address = this.server.api] = [this.writers.failureOf(entry), this.addressOf(entry)]
+    const why = recorded === undefined ? error.message : `${recorded} (${error.message.trim()})`
+    // The address may name a workspace.
+    if (address !== this.server.api && recorded === undefined)
+      return new Hold(
+        `a write keeps failing at ${address}, which was the \`url\` when it was made: ${why}`,
+        true,
+        "organization",
+      )
+    return new Hold(
+      `a write keeps failing, and later ones wait until it succeeds or is cancelled: ${why}`,
+      true,
+      "failing",
+    )
   }
 
   #mayBeAnybodys(entry: Entry): boolean {

@@ -1,19 +1,14 @@
 // On the API's side: makes a handler's own transactions into savepoints, so that no statement can end the write's.
 
+import { tokensIn } from "./lexing.js"
+import { RESTORE, saving } from "./locals.js"
+
 const SAVEPOINT = "SAVEPOINT sharedview_handler"
 /** No such savepoint exists. */
 const FAILURE = `RELEASE SAVEPOINT "a handler must not end its transaction"`
-const NAME = String.raw`[a-z_\x80-\uffff][\w\x80-\uffff]*`
-const TOKEN = RegExp(
-  String.raw`--[^\n\r]*|/\*|e'(?:[^'\\]+|\\.|'')*'?|'[^']*'?|"[^"]*"?|\$(?:${NAME})?\$|${NAME}[\w$\x80-\uffff]*|\S`,
-  "gis",
-)
 const CONTROL = /^(begin|start|commit|end|rollback|abort|prepare|set)$/i
 const LEVELS = ["read uncommitted", "read committed", "repeatable read", "serializable"]
 const MODE = RegExp(`isolation level (${LEVELS.join("|")})|(?:not )?deferrable`, "g")
-const AFTER_COMMIT =
-  "a handler must send nothing after its own COMMIT, since the write's transaction and its local settings go on. " +
-  "Put all of the handler in one transaction, or remove its BEGIN and COMMIT"
 
 /** What a `ROLLBACK` becomes. */
 export const UNDO = `ROLLBACK TO ${SAVEPOINT}; RELEASE ${SAVEPOINT}`
@@ -40,7 +35,9 @@ export class Nesting {
   isInDoubt = false
   #open = 0
   #isShared = false
-  /** A savepoint's release neither ends local settings nor runs deferred triggers, so the write's `COMMIT` must come next. */
+  /** Whether the last statements, each an answer to the one before, began with one that may have been another branch's. */
+  #isUnclaimed = false
+  /** A savepoint's release ends no local setting, so that is done before any statement that follows. */
   #hasCommitted = false
 
   constructor(private readonly isolation: Isolation) {}
@@ -50,21 +47,29 @@ export class Nesting {
   }
 
   /**
-   * Postgres then judges the rest: to end what the handler has not begun fails the write. A statement is known to belong to
-   * the open transaction only if it `follows`, as the handler's immediate answer to the result of the one before.
+   * Postgres then judges the rest: to end what the handler has not begun fails the write. `before` must run first.
+   *
+   * A statement that `follows` is the handler's immediate answer to the result of the one before, and so is of the same
+   * branch. A run of those is the open transaction's own if it begins with the `BEGIN`, or ends with the `ROLLBACK`.
    */
-  rewrite(sql: string, follows: boolean): string {
-    let [result, at] = ["", 0]
-    const mayBeForeign = this.isOpen && !follows
+  rewrite(sql: string, values: readonly unknown[], follows: boolean): { before?: string; text: string } {
+    if (this.isOpen && !follows) [this.#isShared, this.#isUnclaimed] = [this.#isShared || this.#isUnclaimed, true]
+    let [result, at, isFirst] = ["", 0, true]
+    let before: string | undefined
     for (const { words, start, end } of statementsIn(sql)) {
-      const isLate = this.#hasCommitted
+      const [hadCommitted, wasOpen] = [this.#hasCommitted, this.isOpen]
+      this.#hasCommitted = false
       const text = CONTROL.test(words[0]!) ? this.#replacementOf(words.join(" ").toLowerCase()) : undefined
       // A `catch` rolls back whether or not the `COMMIT` was reached. If it was, that fails the write.
-      if (isLate && text !== UNDO) throw new Error(AFTER_COMMIT)
-      if (text) [result, at] = [result + sql.slice(at, start) + text, end]
+      const restore = hadCommitted && text !== UNDO ? RESTORE : undefined
+      const save = (wasOpen ? isFirst : this.isOpen) ? saving(sql, values, !wasOpen) : undefined
+      const first = [restore, save].flatMap((it) => (it ? `${it}; ` : [])).join("")
+      // A statement with parameters must be alone in its text.
+      if (isFirst) before = first || undefined
+      result += sql.slice(at, start) + (isFirst ? "" : first) + (text ?? "")
+      ;[at, isFirst] = [text ? end : start, false]
     }
-    this.#isShared ||= mayBeForeign && !result.trimStart().startsWith(UNDO)
-    return result + sql.slice(at)
+    return { before, text: result + sql.slice(at) }
   }
 
   #replacementOf(statement: string): string | undefined {
@@ -77,7 +82,10 @@ export class Nesting {
     if (verb === "prepare") return /^prepare transaction (?!as\b|\()/.test(statement) ? FAILURE : undefined
     if (!/^(and (no )?chain)?$/.test(rest)) return
     const end = this.#end(verb === "rollback" || verb === "abort")
-    return rest === "and chain" ? `${end}; ${this.#begin()}` : end
+    if (rest !== "and chain") return end
+    const restore = this.#hasCommitted ? `${RESTORE}; ` : ""
+    this.#hasCommitted = false
+    return `${end}; ${restore}${this.#begin()}`
   }
 
   /** Of several levels, the strictest serves all. */
@@ -99,6 +107,7 @@ export class Nesting {
 
   #begin(): string {
     this.#isShared = this.#open++ > 0
+    this.#isUnclaimed = false
     return SAVEPOINT
   }
 
@@ -107,18 +116,6 @@ export class Nesting {
     this.#hasCommitted = !isUndone && this.#open === 1
     this.#open = Math.max(0, this.#open - 1)
     return isUndone ? UNDO : `RELEASE ${SAVEPOINT}`
-  }
-}
-
-/** The tokens of some SQL, without its comments. A string is one token, however it is quoted. */
-function* tokensIn(sql: string): Generator<{ token: string; start: number; end: number }> {
-  const tokens = new RegExp(TOKEN)
-  for (let match = tokens.exec(sql); match; match = tokens.exec(sql)) {
-    const [token] = match
-    if (token === "/*") tokens.lastIndex = endOfComment(sql, match.index)
-    if (token === "/*" || token.startsWith("--")) continue
-    if (/^\$.*\$$/s.test(token)) tokens.lastIndex = `${sql}${token}`.indexOf(token, tokens.lastIndex) + token.length
-    yield { token, start: match.index, end: tokens.lastIndex }
   }
 }
 
@@ -135,16 +132,4 @@ function* statementsIn(sql: string): Generator<{ words: string[]; start: number;
     }
   }
   if (words.length > 0) yield { words, start, end }
-}
-
-/** Comments nest. */
-function endOfComment(sql: string, start: number): number {
-  const marks = /\/\*|\*\//g
-  let depth = 0
-  marks.lastIndex = start
-  for (let match = marks.exec(sql); match; match = marks.exec(sql)) {
-    depth += match[0] === "/*" ? 1 : -1
-    if (depth === 0) return marks.lastIndex
-  }
-  return sql.length
 }

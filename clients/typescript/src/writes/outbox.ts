@@ -14,8 +14,8 @@ import { Stored, type StoredEvents } from "./stored.js"
 const MAX_NUMBER = 1000
 /** In milliseconds. */
 const [PAUSE, MAX_PAUSE] = [200, 2000]
-/** New writes stop waiting for a store that has failed to be read so often in a row, and for so many milliseconds. */
-const [MAX_UNREAD, UNREAD_TIME] = [5, 20_000]
+/** New writes stop waiting for a store that has failed to be read so often in a row, and for so many milliseconds. One that another tab has blocked takes 3 s to fail each time. */
+const [MAX_UNREAD, UNREAD_TIME] = [5, 5000]
 
 export interface OutboxEvents extends StoredEvents {
   /** The store or another tab has news. `take` brings `entries` up to date. */
@@ -40,6 +40,8 @@ export class Outbox {
   error?: Error
   /** That has lasted, so writes are placed and sent without it. Those that it has from before them are overtaken. */
   isGivenUp = false
+  /** How often the store has been given up. */
+  givingsUp = 0
   /** The last time that has been seen from Postgres. No write is made earlier, whatever the device's clock says. */
   sourceTime = 0
   readonly #stored?: Stored
@@ -96,14 +98,14 @@ export class Outbox {
     return this.#isStored.get(entry) === false
   }
 
-  /** Whether it was given its place without the store. */
+  /** Whether it was given its place without the store, and has been told to other tabs in place of being saved. */
   isOvertaking(entry: Entry): boolean {
-    return this.#overtaking.has(entry)
+    return this.#overtaking.has(entry) && !this.#isStored.has(entry)
   }
 
   /** Whether the store may have earlier writes that this client does not know. */
   mayPassSaved(entry: Entry): boolean {
-    return this.isGivenUp && (this.isOvertaking(entry) || this.#readAlone.has(entry))
+    return this.isGivenUp && (this.#overtaking.has(entry) || this.#readAlone.has(entry))
   }
 
   /** New writes must not have to follow this writer's. */
@@ -230,10 +232,9 @@ export class Outbox {
     const wasGivenUp = this.isGivenUp
     this.#unread = failure && { count: count + 1, since }
     this.isGivenUp = !!failure && (wasGivenUp || (count >= MAX_UNREAD && Math.abs(Date.now() - since) >= UNREAD_TIME))
-    if (this.isGivenUp && !wasGivenUp)
-      this.events.report(
-        new Error(`the store cannot be read, so writes are sent without it: ${failure!.cause}`, failure),
-      )
+    if (!this.isGivenUp || wasGivenUp) return
+    this.givingsUp++
+    this.events.report(new Error(`the store cannot be read, so writes are sent without it: ${failure!.cause}`, failure))
   }
 
   #take(heard: Message, failure: { cause: unknown } | undefined) {
@@ -241,6 +242,7 @@ export class Outbox {
     if (message !== this.error?.message) this.error = failure && new Error(message, failure)
     const byId = new Map(this.entries.map((entry) => [idOf(entry), entry]))
     const inStore = new Set<Entry>()
+    for (const id of this.#stored!.cancelled) this.#cancelled.add(id)
     if (!failure) this.#readAlone = new WeakSet()
     const take = ({ writes = [], areCancelled }: Saved, ifUnread: WeakSet<Entry>): Entry[] => {
       if (areCancelled) for (const entry of writes) this.#cancelled.add(idOf(entry))
@@ -365,9 +367,6 @@ const isAmong = (highest: ReadonlyMap<string, number>, { writer, number }: Entry
 /** Writes that have no time yet stay last, as they were made. */
 const inOrder = (a: Entry, b: Entry) =>
   a.time !== b.time ? a.time - b.time : a.time === Infinity ? 0 : a.writer < b.writer ? -1 : 1
-
-/** When a writer was named, by its device's clock. */
-export const timeOfWriter = (writer: string): number => Number.parseInt(writer, 36)
 
 /** React Native has no `crypto`. The name must differ only from those of the device's and the user's other writers. */
 function randomName(): string {

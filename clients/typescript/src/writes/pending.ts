@@ -15,21 +15,26 @@ import { Refusal } from "./api.js"
 import { pack, unpack } from "./args.js"
 import type { Author } from "./author.js"
 import { Draft, type Legacy } from "./draft.js"
+import { Failures } from "./failures.js"
 import { Floor } from "./floor.js"
-import { type Hold, Holds } from "./holds.js"
+import { Hold } from "./hold.js"
+import { Holds } from "./holds.js"
 import { Organizations } from "./organizations.js"
 import { Outbox } from "./outbox.js"
 import { Pins } from "./pins.js"
 import { Placing } from "./placing.js"
 import { Present } from "./present.js"
 import { type Content, type Entry, idOf, isFor, mayBelongTo, ownerOfFloor, type Server } from "./saved.js"
-import { Sender, type SenderHost } from "./sender.js"
-import { isOld, refusalsIn, TOO_OLD, Writers } from "./writers.js"
+import { Sender, type SenderHost, type Terms } from "./sender.js"
+import { Wakefulness } from "./wakefulness.js"
+import { refusalsIn, TOO_OLD, Writers } from "./writers.js"
 
 const DOUBTFUL = "the user or the organization may have changed as it was made: await refresh() first"
 const NAMELESS = "nothing says whose it is: give createClient a `token` or a `user`"
 const NO_WRITERS =
   "a page cannot show its rows beside earlier writes: have the server load `writers` before `dehydrate`"
+/** In milliseconds. A store is not given up sooner than this, so no later write can have passed one that is as young. */
+const YOUNG_TIME = 5000
 
 interface Promised {
   readonly promise: Promise<void>
@@ -58,6 +63,8 @@ export class PendingWrites implements Writes, Overlay {
   readonly #holds: Holds
   readonly #sender: Sender
   readonly #writers: Writers
+  /** There is none without a store, since no write can then be overtaken. */
+  readonly #wakefulness?: Wakefulness
   /** By identity. */
   readonly #floors = new Map<string, Floor>()
   #floor?: Floor
@@ -74,8 +81,6 @@ export class PendingWrites implements Writes, Overlay {
   #recent = new WeakSet<Entry>()
   /** With no store to pass them on, the writes that nobody can have sent, since this client waits for the writers. */
   #unsent = new WeakSet<Entry>()
-  /** The writes that the rows have shown, with the reason for each that was refused. */
-  readonly #outcomes = new WeakMap<Entry, string | undefined>()
   #early: Early[] = []
   /** While a `refresh` waits for its token: how many answers came before it. */
   #refresh?: { answers: number }
@@ -121,17 +126,17 @@ export class PendingWrites implements Writes, Overlay {
       report,
     })
     const changed = () => this.#change()
-    this.#organizations = new Organizations(parts, this.#outbox, options, this.#closed.signal, changed)
+    this.#organizations = new Organizations(parts.options.url, this.#outbox, options.organizationClaims)
     this.#present = new Present(parts, this.#outbox, this.#organizations, options.author, changed)
-    this.#holds = new Holds(this.#present, this.#outbox, this.#writers, this.#server, () => this.#areWritersConfirmed)
+    const [failures, areConfirmed] = [new Failures(), () => this.#areWritersConfirmed]
+    this.#holds = new Holds(this.#present, this.#outbox, this.#writers, failures, this.#server, areConfirmed)
+    this.#wakefulness = this.#records && new Wakefulness(this.#closed.signal)
     const host: SenderHost = {
       queue: () => this.#queue,
-      renew: async (entry) => {
+      renew: async () => {
         this.#draftAhead()
         if (this.#writers.areLive) await this.#pins.loaded(this.#closed.signal)
         await token.update()
-        this.#change()
-        await this.#organizations.confirm(this.#present.authorOf(entry), this.#present.viewer)
         this.#change()
       },
       terms: (entry) => this.#terms(entry),
@@ -141,10 +146,10 @@ export class PendingWrites implements Writes, Overlay {
       attempted: (error) =>
         this.#change(() => {
           if (error?.message !== this.#failure?.message) this.#failure = error
-          if (!error) this.#basis = []
+          this.#basis = []
         }),
     }
-    this.#sender = new Sender(this.#outbox, host, parts.network.reachability, this.#closed.signal)
+    this.#sender = new Sender(this.#outbox, failures, host, parts.network.reachability, this.#closed.signal)
   }
 
   get pending() {
@@ -190,8 +195,9 @@ export class PendingWrites implements Writes, Overlay {
   release(id: string) {
     if (this.#closed.signal.aborted) throw new Error("the client has been closed")
     const found = [...this.#held].find(([entry]) => idOf(entry) === id)
-    if (found) this.#holds.release(...found)
-    this.#change()
+    if (!found || found[1].reason === "failing") return
+    this.#holds.release(...found)
+    this.#change(() => (this.#basis = []))
   }
 
   cancel(id: string): Promise<void> {
@@ -352,7 +358,8 @@ export class PendingWrites implements Writes, Overlay {
   #whyPending(): Error | undefined {
     if (this.#hasForeign) return this.#foreign
     if (this.#entries.length === 0) return
-    return this.#failure ?? [...this.#held.values()].find(({ reason }) => reason === "overtaken")
+    const held = (wanted: string) => [...this.#held.values()].find(({ reason }) => reason === wanted)
+    return held("failing") ?? this.#failure ?? held("overtaken")
   }
 
   #change(action?: () => unknown) {
@@ -367,7 +374,6 @@ export class PendingWrites implements Writes, Overlay {
     present.update()
     if (present.identity === undefined) return
     if (!this.#floor || this.#floor !== this.#floors.get(present.identity)) this.#changeUser(present.identity)
-    this.#organizations.update(present.viewer, this.#areWritersConfirmed)
     if (!this.#isRefreshing) this.#admitEarly()
     const basis = [
       outbox.entries,
@@ -444,7 +450,7 @@ export class PendingWrites implements Writes, Overlay {
       outbox.remove(done)
     }
     const kept = own()
-    const isIncluded = (entry: Entry) => (writers.areKnown ? included : this.#outcomes).has(entry)
+    const isIncluded = (entry: Entry) => (writers.areKnown ? included : this.#writers.outcomes).has(entry)
     const entries = kept.filter((entry) => !isIncluded(entry))
     const overtaken = this.#holds.overtaken(entries)
     const isGuessed = (entry: Entry) => !included.has(entry) && !overtaken.has(entry) && !present.isElsewhere(entry)
@@ -484,10 +490,11 @@ export class PendingWrites implements Writes, Overlay {
   #listHeld(held: Map<Entry, Hold>) {
     const parts = (map: typeof held) => [...map].flatMap(([entry, { message }]) => [entry, message])
     if (isSame(parts(held), parts(this.#held))) return
-    // The sender reports the other holds as it meets them.
+    // Another tab may be about to send a write that waits for its token, so the sender reports those as it meets them.
     const told = new Set(Array.from(this.#held.values(), ({ reason }) => reason))
-    for (const hold of held.values()) {
-      if (!told.has(hold.reason) && (hold.reason === "unknown" || hold.reason === "overtaken")) this.parts.report(hold)
+    for (const [entry, hold] of held) {
+      const isAwaited = this.#present.hold(entry)?.reason === hold.reason
+      if (!told.has(hold.reason) && (hold.reason === "unknown" || !isAwaited)) this.parts.report(hold)
       told.add(hold.reason)
     }
     this.#held = held
@@ -501,8 +508,8 @@ export class PendingWrites implements Writes, Overlay {
     for (const entry of included) {
       const given = refusalsIn(rows.get(entry.writer)!)[entry.number]
       const reason = given == null ? undefined : `${given}`
-      if (this.#outcomes.has(entry) && this.#outcomes.get(entry) === reason) continue
-      this.#outcomes.set(entry, reason)
+      if (this.#writers.outcomes.has(entry) && this.#writers.outcomes.get(entry) === reason) continue
+      this.#writers.outcomes.set(entry, reason)
       const refusal = reason === undefined ? undefined : new Refusal(reason, this.#unpack(entry))
       if (refusal) this.#refusals.push(refusal)
       this.#promised.get(entry)?.settle(refusal && Promise.reject(refusal))
@@ -511,13 +518,14 @@ export class PendingWrites implements Writes, Overlay {
     return new Set(included)
   }
 
-  #terms(entry: Entry): ReturnType<SenderHost["terms"]> {
-    const { options, token } = this.parts
-    // This page would have seen the row of a write of its own, so that one is old only by a clock that has been put right.
-    const mayBeForgotten = isOld(entry) && (!this.#outbox.isOwn(entry) || this.#outcomes.has(entry))
-    if (mayBeForgotten && !this.#writers.areLive) throw new Error("an old write waits until the client is live")
-    const isForgotten = mayBeForgotten && this.#writers.mayHaveForgotten(entry)
-    const refusal = isForgotten ? TOO_OLD : this.#outbox.isCancelled(entry) ? "cancelled" : this.#outcomes.get(entry)
+  #terms(entry: Entry): Terms {
+    const [{ options, token }, writers] = [this.parts, this.#writers]
+    if (this.#holds.mayBeForgotten(entry) && !this.#areWritersConfirmed)
+      throw new Hold("an old write waits until the client is live", false)
+    const [forgotten, isCancelled] = [this.#holds.forgotten(entry), this.#outbox.isCancelled(entry)]
+    if (forgotten && !isCancelled && entry.number > writers.numberOf(entry.writer)) throw forgotten
+    // The row that a refusal makes must not let the writer's next old write go.
+    const refusal = forgotten ? TOO_OLD : isCancelled ? "cancelled" : writers.outcomes.get(entry)
     const hold = this.#present.hold(entry)
     const isBarred = hold !== undefined && !(hold.isAuthors && this.#outbox.isCancelled(entry))
     if (isBarred && entry.number > this.#writers.numberOf(entry.writer)) {
@@ -529,11 +537,19 @@ export class PendingWrites implements Writes, Overlay {
     const savedId = this.#outbox.isCancelled(entry) && entry.author.subject !== undefined ? undefined : entry.authorId
     const byDefault = () => this.#present.viewer.subject ?? (this.#present.hasUser ? options.user!() : undefined)
     const user = savedId ?? (this.options.author ?? byDefault)()
-    // Old rows may not show that later writes have passed this one, so the API must look. The device's clock may be
-    // ahead of Postgres's, so any row counts that is later than those which the client has.
-    const mustLook = !this.#writers.areLive && this.#holds.mayBeOvertaken(entry)
-    const madeAt = mustLook ? Math.min(entry.madeAt, this.#writers.latestTime + 1) : undefined
-    return { token: token.text, user: user?.toString(), refusal, madeAt, isInquiry: isBarred }
+    const [api, check] = [this.#holds.addressOf(entry), this.#checkFor(entry)]
+    return { token: token.text, user: user?.toString(), refusal, api, isInquiry: isBarred, ...check }
+  }
+
+  /** The rows may not show yet that later writes have passed this one, so the API must look too. */
+  #checkFor(entry: Entry): Pick<Terms, "madeAt" | "needsCheck"> {
+    const writers = this.#writers
+    if (!this.#holds.mayBeOvertaken(entry)) return { needsCheck: false }
+    const isCurrent = writers.areLive && !this.#wakefulness?.hasJustWoken
+    const isYoung = this.#outbox.isOwn(entry) && Math.abs(Date.now() - entry.madeAt) < YOUNG_TIME
+    if (isCurrent && (isYoung || !writers.haveTimes)) return { needsCheck: false }
+    // The device's clock may be ahead of Postgres's, so any row counts that is later than those which the client has.
+    return { madeAt: Math.min(entry.madeAt, writers.latestTime) + 1, needsCheck: !isCurrent && !isYoung }
   }
 
   #guessAgain() {
@@ -556,7 +572,7 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   #isApplied(entry: Entry): boolean {
-    return this.#outcomes.has(entry) && this.#outcomes.get(entry) === undefined
+    return this.#writers.outcomes.has(entry) && this.#writers.outcomes.get(entry) === undefined
   }
 
   #redraft(): Draft {

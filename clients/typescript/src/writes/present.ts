@@ -7,8 +7,8 @@ import { names } from "../identity.js"
 import { nameIn, personOf } from "../owner.js"
 import type { ClientParts } from "../parts.js"
 import type { WritesOptions } from "./api.js"
-import { type Author, authorOf, isOutdated, isSameUser } from "./author.js"
-import { Hold } from "./holds.js"
+import { type Author, authorOf, differences, ISSUER, isOutdated, isSameUser } from "./author.js"
+import { Hold } from "./hold.js"
 import type { Organizations } from "./organizations.js"
 import type { Outbox } from "./outbox.js"
 import { type Entry, ownerOfAuthor, type Saved } from "./saved.js"
@@ -70,6 +70,7 @@ export class Present {
     const [identity, text] = [personOf(owner), owner.token]
     if (this.hasUser && identity !== this.identity) this.#changeUser(nameIn(identity)!)
     this.identity = identity
+    this.organizations.see(text)
     const formerId = this.#authorId
     try {
       this.#authorId = this.askForAuthor?.()?.toString()
@@ -92,10 +93,16 @@ export class Present {
     return !(author.user && this.author.user)
   }
 
-  /** Whether an author that has neither a `user` nor a `sub` is the present one, if their claims can tell. */
-  isSameWithoutSubject(author: Author): boolean | undefined {
-    if (author.user || author.subject !== undefined || this.isNobody) return
-    return this.organizations.isOneUser(author, this.viewer)
+  /** Whether the option `author` shows a write to be this user's, whose tokens have no `sub` and may differ in anything. */
+  ownsByAuthorId(entry: Entry): boolean {
+    const [author, { viewer }] = [this.authorOf(entry), this]
+    if ([author, viewer].some((it) => it.user || it.subject !== undefined || !it.claims)) return false
+    return this.hasAuthorId(entry) === true && differences(author, viewer, (path) => path === ISSUER).length === 0
+  }
+
+  /** Whether a write that names nobody is known not to be for this token. */
+  disowns(entry: Entry): boolean {
+    return this.hasAuthorId(entry) === false || this.organizations.certain(entry.author, this.viewer).length > 0
   }
 
   /** Whether the option `author` returns what it did for this write, if it returned something both times. */
@@ -112,9 +119,9 @@ export class Present {
     return this.#released.has(entry)
   }
 
-  /** Gives a write to the present token's user and organization, unless it `keepsAuthor`. */
-  release(entry: Entry, keepsAuthor: boolean) {
-    this.#released.set(entry, keepsAuthor ? this.authorOf(entry) : { ...this.viewer })
+  /** Gives a write to the present token's user and organization. */
+  release(entry: Entry) {
+    this.#released.set(entry, { ...this.viewer })
     this.revision++
   }
 
@@ -136,17 +143,12 @@ export class Present {
     const id = author.subject ?? entry.authorId ?? this.author.subject ?? this.#authorId
     if (id === undefined && bearer.subject !== undefined)
       return this.#recalling ? new Hold(UNPROVEN, false) : new Hold(UNPROVEN, true, "user")
-    const { claims, doubt, isAsking } = this.organizations.possible(author, this.viewer)
+    const { claims, doubt } = this.organizations.possible(author, this.viewer)
     const listed = claims.map((path) => path.slice(1)).join(", ")
     const message = doubt
       ? `a write waits, since this token has another ${listed}, which may mean another organization, and ${doubt}`
       : `a write waits for a token of its own organization, and this one has another ${listed}`
-    const awaited = this.organizations.awaited(author, this.viewer)
-    if (claims.length > 0) return new Hold(message, true, isAsking ? undefined : "organization", claims)
-    if (awaited) {
-      const why = `a write waits, since the token has changed, and ${awaited.doubt}`
-      return awaited.isRefused ? new Hold(why, true, "organization", awaited.claims) : new Hold(why, true)
-    }
+    if (claims.length > 0) return new Hold(message, true, "organization", claims)
     if (isOutdated(bearer, author)) return new Hold("a write waits for a newer token than this tab has", true)
   }
 

@@ -53,9 +53,8 @@ export interface Saved {
   readonly sourceTime?: number
   /** Whom the last token of one `user` named. */
   readonly author?: Author
-  /** The claims that an engine's shapes use, and whether the app has had a query through its proxy too. */
-  readonly claims?: readonly string[]
-  readonly hasProxied?: boolean
+  /** The optional `organizationClaims` that some token has had. */
+  readonly seen?: readonly string[]
 }
 
 export const idOf = ({ writer, number }: Entry): string => `${writer}.${number}`
@@ -72,6 +71,8 @@ export function ownerOf({ writes, areCancelled }: Saved): string {
 }
 
 export const timeIn = (owner: string): number => Number(/^writes at (\d{1,15}) /.exec(owner)?.[1] ?? 0)
+
+export const cancelledIn = (owner: string): string | undefined => /^writes at \d+ cancel (\S+) /.exec(owner)?.[1]
 
 export function mayBelongTo(owner: string, { user, subject }: Author): boolean {
   if (!timeIn(owner) || (!user && subject === undefined)) return true

@@ -1,14 +1,18 @@
 // Sends pending writes to the app's API, one at a time and in order. A write is done when the API has acknowledged it and its
 // writer's row shows it. Neither is enough: an answer may come from something else, and a row from a commit that a failover
 // will undo. The API applies a write once, so a request can be lost, repeated or made by two tabs at no cost.
+//
+// Only the API refuses a write. After any other failure it is tried again, for as long as that takes.
 
 import { QueryError } from "../api.js"
 import { lenientJson } from "../pages.js"
-import { describe, isTransient, MAX_DENIALS } from "../protocol.js"
+import { describe, isTransient } from "../protocol.js"
 import type { Reachability } from "../reachability.js"
 import { backOff, sleep } from "../timing.js"
 import type { SentWrite } from "./api.js"
 import { unpackToSend } from "./args.js"
+import type { Failures } from "./failures.js"
+import { Hold } from "./hold.js"
 import type { Outbox } from "./outbox.js"
 import type { Entry } from "./saved.js"
 import { OVERTAKING, TOO_OLD } from "./writers.js"
@@ -20,21 +24,28 @@ const SETTLING_TIME = 10_000
 /** How long another tab's write is left to that tab. */
 const COURTESY_TIME = 2000
 const TICK = 500
-/** They say nothing about the write itself: the token has expired, the API is being deployed, or an earlier write is missing. */
-const PASSING = [401, 404, 405, 409]
 const LOST = "this write was lost, and a later one has been sent"
 const UNREAD = "this is no write: it records that a device has sent writes while its store could not be read"
+const UNSHOWN = "the `url` answers with a success, but the table of writers does not show the write"
+
+/** How a write is to be sent now. */
+export interface Terms extends Pick<SentWrite, "user" | "refusal" | "madeAt"> {
+  token?: string
+  /** There is none if it goes to the app's present `url`. */
+  api?: string
+  /** The rows show a write that the token may not carry, so the API is only asked whether it has been applied. */
+  isInquiry: boolean
+  /** The rows may be too old to show that later writes have passed this one, so only an API that checks `madeAt` may apply it. */
+  needsCheck: boolean
+}
 
 export interface SenderHost {
   /** The present user's writes that are not done. There are none while nothing may be sent. */
   queue(): readonly Entry[]
   /** Asks the app for its token, which may turn out to be another user's. */
-  renew(entry: Entry): Promise<void>
-  /**
-   * How the write is to be sent now. It throws if the write must wait. If the rows show a write that the token may not carry,
-   * there is only an inquiry whether it has been applied.
-   */
-  terms(entry: Entry): { token?: string; isInquiry: boolean } & Pick<SentWrite, "user" | "refusal" | "madeAt">
+  renew(): Promise<void>
+  /** It throws a `Hold` if the write must wait. */
+  terms(entry: Entry): Terms
   isLive(): boolean
   /** The number in a writer's row as it was last seen, or else 0. */
   numberOf(writer: string): number
@@ -46,15 +57,17 @@ export interface SenderHost {
 
 export class Sender {
   readonly #answeredAt = new WeakMap<Entry, number>()
-  readonly #denials = new WeakMap<Entry, number>()
-  /** The writers of which Postgres has recorded that they may pass saved writes. */
-  readonly #overtakers = new Set<string>()
+  /** The writes that have been sent again after a success. */
+  readonly #repeated = new WeakSet<Entry>()
+  /** What the API has acknowledged of each writer's `overtaking` row, and for which failure of the store. */
+  readonly #warnings = new Map<string, { number: number; answeredAt: number; givingsUp: number }>()
   #waking = new AbortController()
   #isRunning = false
   #patience = REQUEST_TIME
 
   constructor(
     private readonly outbox: Outbox,
+    private readonly failures: Failures,
     private readonly host: SenderHost,
     private readonly reachability: Reachability,
     private readonly closed: AbortSignal,
@@ -82,9 +95,12 @@ export class Sender {
         await sleep(TICK, this.#waking.signal)
         continue
       }
+      const triedAt = Date.now()
       await this.outbox.read()
       const attempt = () => this.#attempt(entry).catch((it) => (it instanceof Error ? it : new Error(`${it}`)))
       const error = (this.outbox.isGivenUp ? undefined : this.outbox.error) ?? (await attempt())
+      if (error && this.#isFailure(error)) this.failures.add(entry, error, triedAt)
+      else if (error) this.failures.end(entry)
       this.host.attempted(error)
       failures = error ? failures + 1 : 0
       if (error) await this.reachability.wait(backOff(failures), this.closed)
@@ -92,13 +108,34 @@ export class Sender {
     this.#isRunning = false
   }
 
+  /** To be offline is none, and nor is a hold that is listed already, or that waits for the user to sign in. */
+  #isFailure(error: Error): boolean {
+    if (error instanceof Hold) return error.isAuthors && !error.reason
+    return error instanceof QueryError || error === this.outbox.error || this.host.isLive()
+  }
+
+  /** Whether a row should have shown by now what the API answered at this time. */
+  #isOverdue(answeredAt: number): boolean {
+    return since(answeredAt) > SETTLING_TIME && this.host.isLive()
+  }
+
+  /** A write that may pass saved ones waits until Postgres has recorded that, which is settled as a write is. */
+  #warningFor(entry: Entry): "none" | "due" | "awaited" {
+    if (!this.outbox.mayPassSaved(entry)) return "none"
+    const warning = this.#warnings.get(entry.writer)
+    if (warning?.givingsUp !== this.outbox.givingsUp) return "due"
+    if (this.host.numberOf(OVERTAKING + entry.writer) >= warning.number) return "none"
+    return this.#isOverdue(warning.answeredAt) ? "due" : "awaited"
+  }
+
   #next(): Entry | undefined {
-    const [queue, since] = [this.host.queue(), (time: number) => Math.abs(Date.now() - time)]
+    const queue = this.host.queue()
     const due = queue.filter((entry) => {
       if (!this.isAcknowledged(entry)) return true
       if (!this.#answeredAt.has(entry)) this.#answeredAt.set(entry, Date.now())
-      return since(this.#answeredAt.get(entry)!) > SETTLING_TIME && this.host.isLive()
+      return this.#isOverdue(this.#answeredAt.get(entry)!)
     })
+    if (due[0] && this.#warningFor(due[0]) === "awaited") return
     // The API keeps only one writer's writes in order, and an answer may have come from something that is not the API.
     if (queue.slice(0, queue.indexOf(due[0]!)).some(({ writer }) => writer !== due[0]?.writer)) return
     return due.some((entry) => this.outbox.isOwn(entry) || since(entry.madeAt) > COURTESY_TIME) ? due[0] : undefined
@@ -127,50 +164,61 @@ export class Sender {
   }
 
   async #deliver(entry: Entry, signal: AbortSignal) {
-    await this.host.renew(entry)
+    await this.host.renew()
     if (entry !== this.#next() || signal.aborted || this.reachability.isPaused) return
-    const { token, user, refusal, madeAt, isInquiry } = this.host.terms(entry)
+    const { token, user, refusal, madeAt, api, isInquiry, needsCheck } = this.host.terms(entry)
     const { writer, number, name } = entry
     const after = number - 1
-    const post = async (more: Partial<SentWrite>) => {
+    /** Returns the API's reason if it refuses the write, and throws at any other failure. */
+    const post = async (more: Partial<SentWrite>): Promise<string | undefined> => {
+      const isWrite = more.refusal === undefined
       // The address may name a workspace. A refusal changes none, and must get through although that address is gone.
-      const api = more.refusal === undefined ? entry.server?.api : undefined
-      const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal, api)
-      return { isOk: response.ok, status: response.status, body: lenientJson(await response.text()) }
+      const to = isWrite ? api : undefined
+      const response = await this.host.send({ writer, number, after, user, name, ...more }, token, signal, to)
+      const [{ status }, body] = [response, lenientJson(await response.text())]
+      if (response.ok) return
+      const given = (body as Partial<SentWrite> | null)?.refusal
+      if (isWrite && typeof given === "string" && status >= 400 && !isTransient(status)) return given
+      throw new QueryError(describe(status, body), status)
     }
     if (isInquiry) {
       // It has to follow itself, so the API can only acknowledge it as a repeat, or else fail. Its refusal is never recorded.
-      const { isOk, status, body } = await post({ after: number, refusal: LOST })
-      if (!isOk) throw new QueryError(describe(status, body), status)
+      await post({ after: number, refusal: LOST })
       return void this.#answeredAt.set(entry, Date.now())
     }
-    if (this.outbox.mayPassSaved(entry) && !this.#overtakers.has(writer)) {
+    if (this.#warningFor(entry) === "due") {
       // Whoever can read the store again must learn that its writes have been passed, and only Postgres can keep that.
-      const noted = await post({ writer: OVERTAKING + writer, number: 1, after: 0, refusal: UNREAD })
-      if (!noted.isOk) throw new QueryError(describe(noted.status, noted.body), noted.status)
-      return void this.#overtakers.add(writer)
+      const [{ givingsUp }, next] = [this.outbox, this.host.numberOf(OVERTAKING + writer) + 1]
+      await post({ writer: OVERTAKING + writer, number: next, after: 0, refusal: UNREAD })
+      this.#noteAnswer(entry, this.#warnings.get(writer)?.givingsUp === givingsUp)
+      return void this.#warnings.set(writer, { number: next, answeredAt: Date.now(), givingsUp })
     }
     // A row's number confirms every write up to it that has no refusal, so none is skipped. If one that has left the store was
     // applied, its refusal is a repeat and changes nothing. If not, a tab that still waits for it is told.
     const known = this.outbox.entries.filter((it) => it.writer === writer && it.number < number).at(-1)?.number ?? 0
     for (let last = Math.max(known, this.host.numberOf(writer)); last < after; last++) {
-      const filled = await post({ number: last + 1, after: last, refusal: refusal === TOO_OLD ? TOO_OLD : LOST })
-      if (!filled.isOk) throw new QueryError(describe(filled.status, filled.body), filled.status)
+      // The store may still have it.
+      if (this.outbox.error) throw this.outbox.error
+      await post({ number: last + 1, after: last, refusal: refusal === TOO_OLD ? TOO_OLD : LOST })
       // Meanwhile the write may have been cancelled, or the user have changed.
       if (signal.aborted || entry !== this.#next() || this.host.terms(entry).refusal !== refusal) return
     }
-    const denials = (this.#denials.get(entry) ?? 0) + 1
-    let answer = await post(refusal === undefined ? { args: unpackToSend(entry), madeAt } : { refusal })
-    const { status, body } = answer
-    this.#denials.delete(entry)
-    if (refusal === undefined && status >= 400 && !isTransient(status) && !PASSING.includes(status)) {
-      const given = (body as Partial<SentWrite> | null)?.refusal
-      const reason = typeof given === "string" ? given : denials < MAX_DENIALS ? undefined : describe(status, body)
-      if (reason === undefined) this.#denials.set(entry, denials)
-      // An earlier request may have been applied, or be on its way, so only the writer's row can make this a refusal.
-      else if (this.host.queue().includes(entry)) answer = await post({ refusal: reason })
-    }
-    if (!answer.isOk) throw new QueryError(describe(status, body), status)
+    // The former answer may not have been the API's, and must not count for a commit of this request's.
+    if (this.#answeredAt.delete(entry)) this.#repeated.add(entry)
+    const check = { madeAt, ...(needsCheck && { after: number, afterIfChecked: after }) }
+    const reason = await post(refusal === undefined ? { args: unpackToSend(entry), ...check } : { refusal })
+    // An earlier request may have been applied, or be on its way, so only the writer's row can make this a refusal.
+    if (reason !== undefined && !this.host.queue().includes(entry)) return
+    if (reason !== undefined) await post({ refusal: reason })
+    this.#noteAnswer(entry, this.#repeated.has(entry))
     this.#answeredAt.set(entry, Date.now())
   }
+
+  /** A success that has to be asked for again and again is not the API's. */
+  #noteAnswer(entry: Entry, isRepeat: boolean) {
+    if (isRepeat) this.failures.add(entry, new Error(UNSHOWN), Date.now())
+    else this.failures.end(entry)
+  }
 }
+
+const since = (time: number) => Math.abs(Date.now() - time)

@@ -2,7 +2,7 @@
 // any tab has done since the last list. Each record is read by itself, so one that is lost takes no other with it.
 
 import { erase, HEAD, type Records, Timeout, WRITES } from "../device/records.js"
-import { decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
+import { cancelledIn, decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
 
 /** Each call has a time limit, which includes its wait behind the others. */
 const CALLS_AT_ONCE = 16
@@ -20,6 +20,8 @@ export class Stored {
   readonly known = new Map<string, Saved & { text: string }>()
   /** The latest time of a write that has been listed, whether or not it could be read. */
   time = 0
+  /** The writes whose cancellations the last list had, whether or not those could be read. */
+  cancelled: string[] = []
   /** Whether all that the last list had of the present user's has been read. */
   isWhole = false
   readonly #failing = new Map<string, { count: number; since: number }>()
@@ -39,6 +41,7 @@ export class Stored {
       if (owner.startsWith(WRITES) && owner.endsWith(" copy")) this.records.write(owner, new Map()).catch(() => {})
     for (const owner of this.known.keys()) if (!owners.has(owner)) this.known.delete(owner)
     for (const owner of owners) this.time = Math.max(this.time, timeIn(owner))
+    this.cancelled = [...owners].flatMap((owner) => cancelledIn(owner) ?? [])
     return [...owners].filter((owner) => !this.known.has(owner) || isInFormat1(owner))
   }
 

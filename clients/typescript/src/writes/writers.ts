@@ -7,7 +7,6 @@ import type { ClientParts } from "../parts.js"
 import type { State } from "../state.js"
 import type { Timer } from "../timing.js"
 import type { WritesOptions } from "./api.js"
-import { timeOfWriter } from "./outbox.js"
 import type { Entry } from "./saved.js"
 
 const COLUMNS = ["writer", "number", "refusals"]
@@ -22,12 +21,16 @@ export const TOO_OLD = "this write is about 90 days old or more, and there is no
 /** A row with this before a writer's name says that the writer may have passed the writes that its device had saved. */
 export const OVERTAKING = "overtaking-"
 
-export const isOld = ({ madeAt }: Entry): boolean => Date.now() - madeAt > KEEPING_TIME
+/** A device's clock may have been reset, but no write is older than the token under which it was made. */
+export const isOld = ({ madeAt, author }: Entry): boolean =>
+  Date.now() - Math.max(madeAt, (author.issue?.at ?? 0) * 1000) > KEEPING_TIME
 
-export const refusalsIn = (row: TextRow): Record<number, unknown> =>
-  (lenientJson(row.refusals ?? "{}") as Record<number, unknown> | null) ?? {}
+export const refusalsIn = (row: TextRow): Record<string, unknown> =>
+  (lenientJson(row.refusals ?? "{}") as Record<string, unknown> | null) ?? {}
 
 export class Writers {
+  /** The writes that the rows have shown, with the reason for each that was refused. */
+  readonly outcomes = new WeakMap<Entry, string | undefined>()
   #query: Query
   /** It lasts while the query is tried again. */
   #refusal?: Error
@@ -78,8 +81,8 @@ export class Writers {
     const rows = this.areKnown ? [...this.rows().values()].filter((row) => row.writer?.startsWith(OVERTAKING)) : []
     return rows.map((row) => {
       const writer = row.writer!.slice(OVERTAKING.length)
-      // That device's clock may be ahead of Postgres's, or behind it.
-      const named = timeOfWriter(writer)
+      // A writer's name begins with the time by its device's clock, which may be ahead of Postgres's, or behind it.
+      const named = Number.parseInt(writer, 36)
       return [writer, Math.max(Date.parse(row.written_at ?? "") || 0, named <= Date.now() ? named : 0)]
     })
   }
@@ -88,10 +91,22 @@ export class Writers {
     return Number(this.rows().get(writer)?.number ?? 0)
   }
 
+  /** Why the API's last attempt at a write failed, if it has recorded that. */
+  failureOf({ writer, number }: Entry): string | undefined {
+    const row = this.areKnown ? this.rows().get(writer) : undefined
+    const failure = Object(row && refusalsIn(row).failing)[number]
+    return typeof failure === "string" ? failure : undefined
+  }
+
   /** When the user last wrote, by Postgres's clock, or else 0. */
   get latestTime(): number {
     const rows = this.areKnown ? [...this.rows().values()] : []
     return rows.reduce((latest, row) => Math.max(latest, Date.parse(row.written_at ?? "") || 0), 0)
+  }
+
+  /** Whether the query has `written_at`, as far as its rows show. */
+  get haveTimes(): boolean {
+    return this.latestTime > 0 || this.rows().size === 0
   }
 
   /** Whether an old write may have been applied, and its writer's row deleted since. Rows are deleted oldest first. */

@@ -713,6 +713,7 @@ export function testCollections(version: string): void {
     test("a guess is shown at once, in a row that two queries hold and in a join", async (t) => {
       const { client, link, list, found, join } = app(t, "1", INDEXED, { transport: "sse" })
       const writes = createWrites(client, {
+        organizationClaims: [],
         send: () => new Promise<never>(() => {}),
         guesses: {
           edit(tables) {
@@ -733,6 +734,7 @@ export function testCollections(version: string): void {
     test("a list shows guesses after one has removed its last row, while nothing can be loaded", async (t) => {
       const { client, link, all } = app(t, "1", INDEXED, { transport: "sse" })
       const writes = createWrites(client, {
+        organizationClaims: [],
         send: () => new Promise<never>(() => {}),
         guesses: {
           remove: (tables) => tables.delete("cards", { id: 3 }),
@@ -758,6 +760,7 @@ export function testCollections(version: string): void {
     function writingApp(t: TestContext, user: string) {
       const made = app(t, user)
       const writes = createWrites(made.client, {
+        organizationClaims: [],
         send: () => new Promise<never>(() => {}),
         guesses: { rename: (tables, id: number) => tables.update("cards", { id, title: "guess" }) },
       })

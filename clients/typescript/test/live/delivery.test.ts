@@ -1,4 +1,4 @@
-// What `applyWrite` decides by the table of writers, beyond a write's number.
+// Which failures refuse a write, and what `applyWrite` keeps in the table of writers beside a write's number.
 
 import assert from "node:assert/strict"
 import { test } from "node:test"
@@ -6,53 +6,115 @@ import { applyWrite, type Handler, type SentWrite } from "../../src/server.js"
 import { WRITERS } from "./api.js"
 import { source } from "./support.js"
 
-await source.query(`${WRITERS}; CREATE TABLE notes (id int PRIMARY KEY); CREATE ROLE viewer`)
+await source.query(`${WRITERS}; CREATE TABLE notes (id int PRIMARY KEY); CREATE ROLE viewer;
+  CREATE EXTENSION ltree; CREATE TYPE stage AS ENUM ('open');
+  CREATE TABLE tasks (
+    id serial PRIMARY KEY, note int REFERENCES notes, title varchar(5) NOT NULL DEFAULT '', size int CHECK (size > 0),
+    stage stage, path ltree, code int UNIQUE);
+  INSERT INTO tasks (id, code) VALUES (1000, 1);
+  CREATE TABLE events (at int) PARTITION BY RANGE (at)`)
 
 const handlers: Record<string, Handler> = {
   add: (database, id: number) => database.query("INSERT INTO notes VALUES ($1)", [id]),
-  async addAsViewer(database, id: number) {
-    await database.query("SET LOCAL ROLE viewer")
-    await database.query("INSERT INTO notes VALUES ($1)", [id])
-  },
 }
 
 const apply = (user: string, write: Partial<SentWrite>) =>
   applyWrite(source, user, { writer: "w", number: 1, after: 0, name: "add", ...write }, handlers)
 
-async function rowOf(user: string): Promise<string> {
-  const { rows } = await source.query("SELECT number, refusals FROM writers WHERE user_id = $1", [user])
-  return `${rows[0].number} ${rows[0].refusals}`
+/** Applies a new writer's first write, and returns what its row then says. */
+async function outcomeOf(handler: Handler, args?: unknown, writer: string = crypto.randomUUID()): Promise<string> {
+  const write = { writer, number: 1, after: 0, name: "it", args }
+  const isAcknowledged = await applyWrite(source, "dev", write, { it: handler }).then(
+    () => true,
+    () => false,
+  )
+  const { rows } = await source.query("SELECT number, refusals FROM writers WHERE writer = $1", [writer])
+  const { 1: refusal, failing } = JSON.parse(rows[0].refusals)
+  assert.deepEqual([rows[0].number, failing === undefined], [isAcknowledged ? "1" : "0", isAcknowledged])
+  return failing ? `kept: ${failing[1]}` : refusal ? `refused: ${refusal}` : "applied"
 }
 
-test("a missing privilege refuses a write once it has lasted for 10 requests and 30 s", async () => {
-  const age = (user: string) =>
-    source.query(
-      `UPDATE writers SET refusals = jsonb_set(refusals, '{denied,since}', to_jsonb(now() - interval '30s')) WHERE user_id = $1`,
-      [user],
-    )
-  const isRetried = (user: string, number = 1) =>
-    assert.rejects(apply(user, { name: "addAsViewer", args: 1, number, after: number - 1 }), /permission denied/)
-  await isRetried("ada")
-  await age("ada")
-  for (let count = 2; count < 10; count++) await isRetried("ada")
-  await apply("ada", { name: "addAsViewer", args: 1 })
-  assert.equal(await rowOf("ada"), '1 {"1": "permission denied for table notes"}')
-  await isRetried("ada", 2)
+const setting =
+  (column: string): Handler =>
+  (database, { value }) =>
+    database.query(`INSERT INTO tasks (${column}) VALUES ($1)`, [value])
+const running =
+  (sql: string): Handler =>
+  (database) =>
+    database.query(sql)
+const block = (text: string) => running(`DO $$ DECLARE n int; BEGIN ${text}; END $$`)
+const throwing =
+  (error: unknown): Handler =>
+  () =>
+    Promise.reject(error)
 
-  await isRetried("ben")
-  await source.query(`UPDATE writers SET refusals = jsonb_set(refusals, '{denied,count}', '99') WHERE user_id = 'ben';
-    UPDATE writers SET refusals = jsonb_set(refusals, '{denied,since}', to_jsonb(now() + interval '1h')) WHERE user_id = 'ben'`)
-  await isRetried("ben")
-  await source.query("GRANT INSERT ON notes TO viewer")
-  await apply("ben", { name: "addAsViewer", args: 1 })
-  assert.equal(await rowOf("ben"), "1 {}")
+test("a write is refused by a constraint's verdict on its own values", async () => {
+  for (const [column, value, reason] of [
+    ["note", 404, /foreign key/],
+    ["size", 0, /check constraint/],
+    ["code", 1, /duplicate key/],
+    ["id", 1000, /duplicate key/],
+    ["title", null, /null value/],
+    ["title", "too long", /too long/],
+    ["title", "\0", /invalid byte/],
+    ["size", "many", /invalid input/],
+    ["path", "my folder", /syntax error/],
+  ] as const)
+    assert.match(await outcomeOf(setting(column), { value }), RegExp(`^refused: .*${reason.source}`))
+  assert.equal(await outcomeOf(block("RAISE check_violation USING MESSAGE = 'closed'")), "refused: closed")
+})
+
+test("a write is refused by a `Refusal` from any copy of the package", async () => {
+  const { Refusal } = await import(`../../src/writes/api.js?${"copy"}`)
+  assert.equal(await outcomeOf(throwing(new Refusal("no"))), "refused: no")
+})
+
+test("any other failure keeps a write, and its row says why", async () => {
+  const after =
+    (sql: string, next: Handler): Handler =>
+    async (database, ...given) => {
+      await database.query(sql)
+      await next(database, ...given)
+    }
+  const wrap = (cause: unknown) => Promise.reject(new Error("params: secret", { cause }))
+  const cases: [Handler, unknown, RegExp][] = [
+    [after("SET LOCAL ROLE viewer", running("INSERT INTO notes VALUES (1)")), null, /permission denied/],
+    [running("INSERT INTO events VALUES (1)"), null, /no partition/],
+    [after("TRUNCATE tasks; ALTER TABLE tasks ADD team int NOT NULL", setting("size")), { value: null }, /null value/],
+    [setting("title"), { old: "title", other: null }, /null value/],
+    [setting("stage"), { value: "done" }, /enum/],
+    [after("ALTER SEQUENCE tasks_id_seq RESTART 1000", setting("size")), { value: 1000 }, /duplicate key/],
+    [
+      after("CREATE SEQUENCE two MAXVALUE 2", running("SELECT nextval('two') FROM generate_series(1, 3)")),
+      3,
+      /maximum/,
+    ],
+    [after("SET LOCAL statement_timeout = 1", running("SELECT pg_sleep(9)")), null, /timeout/],
+    [running("INSERT INTO tasks (title) VALUES ('the API has added this')"), "short", /too long/],
+    [(database) => database.query("SELECT $1::int", ["a mistake of the API's"]), 1, /invalid input/],
+    [block("RAISE 'closed for maintenance'"), null, /maintenance/],
+    [block("SELECT id INTO STRICT n FROM notes WHERE id < 0"), null, /no rows/],
+    [(database) => database.query("TABLE missing").catch(wrap), null, /^kept: relation "missing" does not exist$/],
+    [(_, args) => args.tags.length, {}, /TypeError: Cannot read/],
+    [throwing(Object.assign(new Error("unavailable"), { code: "23505" })), null, /^kept: unavailable$/],
+  ]
+  for (const [handler, args, reason] of cases) {
+    const writer = crypto.randomUUID()
+    const outcome = await outcomeOf(handler, args, writer)
+    assert.match(outcome, /^kept: /)
+    assert.match(outcome, reason)
+    assert.equal(await outcomeOf(() => {}, args, writer), "applied")
+  }
 })
 
 test("a write waits if its client cannot see that another writer has passed it", async () => {
   const [before, later] = [Date.now() - 3_600_000, Date.now() + 3_600_000]
   await apply("cy", { writer: "overtaking-x", refusal: "no write" })
   await assert.rejects(apply("cy", { args: 2, madeAt: before }), /have passed this one/)
-  await apply("cy", { writer: "x", args: 3, madeAt: before })
+  const checked = { after: 1, afterIfChecked: 0, madeAt: before }
+  await assert.rejects(apply("cy", { args: 2, ...checked }), /have passed this one/)
+  await assert.rejects(apply("cy", { args: 2, ...checked, madeAt: undefined }), /before write 1/)
+  await apply("cy", { writer: "x", args: 3, ...checked })
   await apply("cy", { writer: "y", args: 4, madeAt: later })
   await apply("di", { args: 5, madeAt: before })
   await apply("cy", { args: 6 })

@@ -52,6 +52,7 @@ const errors: unknown[] = []
 const { url, secret } = setting
 const client = createClient({ url, secret, token: token("ada"), WebSocket, onError: (error) => errors.push(error) })
 const writes = createWrites(client, {
+  organizationClaims: [],
   send: sendTo(handlers),
   guesses: {
     insert(tables, { table, row }: Change) {
@@ -195,6 +196,7 @@ test("a named shape's rule moves guessed rows between its queries, and has nothi
         database.query(`UPDATE chits SET ${Object.keys(cells)} = $2 WHERE id = $1`, [id, ...Object.values(cells)]),
     })
     const held = createWrites(own, {
+      organizationClaims: [],
       async send(write, context) {
         await until("the earlier ones are confirmed", () => held.pending.length + write.number <= total + 1)
         return send(write, context)
@@ -328,6 +330,7 @@ test("a row that one write takes out of every query is still guessed by the next
   })
   let gate: Promise<unknown> = Promise.resolve()
   const held = createWrites(own, {
+    organizationClaims: [],
     send: (write, context) => (write.number % 2 ? Promise.resolve() : gate).then(() => send(write, context)),
     guesses: {
       insert: (tables, { row }: Change) => tables.insert("todos", row),
@@ -394,6 +397,7 @@ test("a row that one write has moved out and the next moves back outlasts a relo
     const own = createClient({ url, secret, token: token("ada"), WebSocket, store: deviceStore(records) })
     t.after(() => own.close())
     const held = createWrites(own, {
+      organizationClaims: [],
       send: (write, context) => (write.number > 1 ? Promise.reject(new Error("down")) : send(write, context)),
       guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
     })
@@ -418,6 +422,7 @@ test("an undo does not show a row that was deleted after it left every query", a
   const [own, send] = [createClient({ url, secret, token: token("ada"), WebSocket }), sendTo(handlers)]
   t.after(() => own.close())
   const held = createWrites(own, {
+    organizationClaims: [],
     send: (write, context) => (write.number > 1 ? Promise.reject(new Error("down")) : send(write, context)),
     guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
   })
@@ -441,6 +446,7 @@ async function withOneWrite(
   const [own, send] = [createClient({ url, secret, token: token("ada"), WebSocket, ...options }), sendTo(handlers)]
   t.after(() => own.close())
   const held = createWrites(own, {
+    organizationClaims: [],
     send: (write, context) => (write.number > 1 ? Promise.reject(new Error("down")) : send(write, context)),
     guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
   })
@@ -511,6 +517,7 @@ test("a backlog of writes holds its rows with few queries, and a lone write with
   const own = createClient({ url, secret, token: token("ada"), WebSocket })
   t.after(() => own.close())
   const held = createWrites(own, {
+    organizationClaims: [],
     send: sendTo({ move: (it, { id, stage }) => it.query("UPDATE seats SET stage = $2 WHERE id = $1", [id, stage]) }),
     guesses: { move: (tables, row: Row) => tables.update("seats", { ...row, 'a "row"': `{"x/${Number(row.id) % 2}` }) },
   })
@@ -535,6 +542,7 @@ test("bursts of random writes show one result from their guesses to their last c
   const own = createClient({ url, secret, token: token("ada"), WebSocket })
   t.after(() => own.close())
   const held = createWrites(own, {
+    organizationClaims: [],
     send: sendTo(handlers),
     guesses: { update: (tables, { table, row }: Change) => tables.update(table, row) },
   })
@@ -664,6 +672,7 @@ test("a row that one write moves out of a list and the next moves back keeps its
   t.after(() => own.close())
   const send = sendTo(handlers)
   const held = createWrites(own, {
+    organizationClaims: [],
     async send(write, context) {
       await until("the earlier ones are confirmed", () => held.pending.length + write.number <= 4)
       return send(write, context)
@@ -704,7 +713,7 @@ test("the API applies a write once, in order, and records a refusal in its place
     "SELECT number, refusals, (SELECT count(*) FROM cards WHERE id > 10) FROM writers WHERE user_id = 'ben'",
   )
   assert.deepEqual([rows[0].number, rows[0].count], ["3", "1"])
-  assert.match(rows[0].refusals, /^{"2": ".*foreign key.*", "3": "no ��"}$/)
+  assert.match(rows[0].refusals, /^{"2": ".*foreign key.*", "3": "no ��", "failing": {"4": "there is no handler.*"}}$/)
 })
 
 /** Applies a new writer's first write, and returns its refusal, if any, and what it has left in the table `effects`. */
@@ -717,6 +726,11 @@ async function outcomeOf(handler: Handler, args?: unknown): Promise<[string | nu
   assert.equal(row.number, "1")
   return [row.reason, (await source.query("TABLE effects ORDER BY id")).rows.map(({ id }) => Number(id))]
 }
+
+const [TWICE, DUPLICATE] = [
+  "INSERT INTO effects VALUES (1), (1)",
+  'duplicate key value violates unique constraint "effects_pkey"',
+]
 
 async function checkAndInsert(database: Connection, id: number) {
   await database.query("SELECT")
@@ -801,7 +815,10 @@ test("a write is not confirmed if a ROLLBACK may have undone a statement from be
     (it) => Promise.all([undone(it), insert(it, 2)]),
     (it) => Promise.all([checkAndInsert(it, 2), undone(it)]),
     // Nothing else is running when this one comes.
-    (it) => undone(it, () => sleep(1).then(() => insert(it, 2))),
+    (it) => {
+      const beside = () => sleep(1).then(() => insert(it, 2))
+      return undone(it, () => beside().then(() => sleep(1)))
+    },
   ]
   for (const handler of handlers) await assert.rejects(outcomeOf(handler), /one at a time/)
   const inTurn = async (it: Connection) => {
@@ -894,29 +911,38 @@ test("a handler that runs again for an isolation level gets its arguments as the
   assert.deepEqual(await outcomeOf(handler, { ids: [1, 2, 3, 4, 5] }), [null, [1, 2]])
 })
 
-test("no statement follows a handler's own COMMIT, since it would have that transaction's local settings", async () => {
-  await source.query("CREATE FUNCTION act_as(name text) RETURNS text RETURN set_config('app.actor', name, true)")
-  const [begin, insert] = ["BEGIN; SELECT act_as('ben')", "INSERT INTO effects VALUES (1)"]
-  for (const texts of [
-    [begin, "COMMIT", insert],
-    [begin, `END; /* late */ ${insert}`],
-    [begin, "COMMIT AND CHAIN", insert, "COMMIT"],
-    [begin, insert, "COMMIT", "BEGIN", "COMMIT"],
-    [begin, insert, "BEGIN", "COMMIT", "COMMIT", "(SELECT)"],
-  ]) {
-    const handler: Handler = async (database) => {
-      for (const text of texts) await database.query(text).catch(() => {})
-    }
-    await assert.rejects(outcomeOf(handler), /nothing after its own COMMIT/)
-    assert.equal((await source.query("TABLE effects")).rowCount, 0)
+test("a handler goes on after its own COMMIT, without that transaction's local settings", async () => {
+  await source.query(`CREATE ROLE actor; CREATE TABLE marks (seen text);
+    CREATE FUNCTION act_as(name text) RETURNS text RETURN set_config('app.actor', name, true)`)
+  const insert = `INSERT INTO marks SELECT concat(current_setting('app.actor', true), current_setting('app.team', true), nullif(current_user, session_user))`
+  const BY_PARAMETERS = "SELECT set_config($1, $2, true)"
+  for (const [texts, seen] of [
+    [["BEGIN; SELECT act_as('ben')", insert, "COMMIT", insert], "ben,"],
+    [["BEGIN", "SET LOCAL app.team = 'red'", `END; /* late */ ${insert}`], ""],
+    [["BEGIN", BY_PARAMETERS, "COMMIT AND CHAIN", insert, "COMMIT"], ""],
+    [["BEGIN", "SET LOCAL ROLE actor", "COMMIT", "BEGIN", insert, "COMMIT"], ""],
+    [["SET LOCAL app.team = 'blue'", "BEGIN", BY_PARAMETERS, "BEGIN", "COMMIT", insert, "COMMIT", insert], "red,blue"],
+    [["BEGIN; SELECT act_as('ben'); COMMIT; BEGIN", BY_PARAMETERS, insert, "COMMIT; -- done", ";", insert], "red,"],
+    [["BEGIN; SELECT act_as('ben'); ROLLBACK", insert], ""],
+  ] as const) {
+    const outcome = await outcomeOf(async (database) => {
+      for (const text of texts) await database.query(text, text === BY_PARAMETERS ? ["app.team", "red"] : [])
+    })
+    const { rows } = await source.query("DELETE FROM marks RETURNING seen")
+    assert.deepEqual([texts, outcome[0], rows.map((row) => row.seen).join()], [texts, null, seen])
   }
-  const outcome = await outcomeOf(async (database) => {
-    await database.query(`${begin}; ROLLBACK`)
-    assert.equal((await database.query("SELECT current_setting('app.actor') AS actor")).rows[0]!.actor, "")
-    await database.query(`${begin}; ${insert}; COMMIT; -- done`)
-    await database.query(";")
-  })
-  assert.deepEqual(outcome, [null, [1]])
+})
+
+test("a handler's transactions are all applied, or none is", async () => {
+  const twice = (ids: number[]) => async (database: Connection) => {
+    for (const id of ids) {
+      await database.query("BEGIN")
+      await checkAndInsert(database, id)
+      await database.query("COMMIT")
+    }
+  }
+  assert.deepEqual(await outcomeOf(twice([1, 2])), [null, [1, 2]])
+  assert.deepEqual(await outcomeOf(twice([1, 0])), ["no", []])
 })
 
 test("a handler's `catch` may roll back, whether or not its COMMIT was reached", async () => {
@@ -943,23 +969,34 @@ test("a deferred trigger has the local settings of the handler's transaction", a
     CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON deeds INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()`)
   const act = (database: Connection) =>
     database.query("BEGIN; SET LOCAL app.doer = 'ada'; INSERT INTO deeds VALUES (1); COMMIT")
-  await assert.rejects(
-    outcomeOf((database) => act(database).then(() => database.query("SELECT"))),
-    /own COMMIT/,
-  )
   await outcomeOf(act)
-  assert.deepEqual((await source.query("TABLE audits")).rows, [{ actor: "ada" }])
+  await outcomeOf(async (database) => {
+    await act(database)
+    // The trigger is deferred again, so it has the later setting.
+    await database.query("BEGIN; INSERT INTO deeds VALUES (2); SET LOCAL app.doer = 'ben'; COMMIT")
+    await database.query("SELECT")
+  })
+  assert.equal((await source.query("TABLE audits")).rows.map(({ actor }) => actor).join(), "ada,ada,ben")
 })
 
-knownIssue("a handler can go on after it rolls back a transaction that has waited", /one at a time/, async () => {
-  const outcome = await outcomeOf(async (database) => {
-    await database.query("BEGIN")
-    await sleep(1)
-    await database.query("INSERT INTO effects VALUES (1)")
-    await database.query("ROLLBACK")
+/** Rolls back a transaction of these steps, of which a number is an insertion, and goes on. */
+const afterRollback = (...steps: (number | "wait")[]) =>
+  outcomeOf(async (database) => {
     await database.query("INSERT INTO effects VALUES (2)")
+    await database.query("BEGIN")
+    for (const step of steps)
+      await (step === "wait" ? sleep(1) : database.query("INSERT INTO effects VALUES ($1)", [step]).catch(() => {}))
+    await database.query("ROLLBACK")
+    await database.query("INSERT INTO effects VALUES (3)")
   })
-  assert.deepEqual(outcome, [null, [2]])
+
+test("a handler can go on after it rolls back a transaction that has waited", async () => {
+  assert.deepEqual(await afterRollback("wait", 1), [null, [2, 3]])
+  assert.deepEqual(await afterRollback(0, "wait", 1, 2), [null, [2, 3]])
+})
+
+knownIssue("a handler can go on after it rolls back a transaction that has waited twice", /one at a time/, async () => {
+  assert.deepEqual(await afterRollback("wait", 1, "wait"), [null, [2, 3]])
 })
 
 test("a serialization failure ends the write's attempt, although its handler would try again", async () => {
@@ -985,61 +1022,29 @@ test("a write's number is recorded although its handler takes a role that could 
   await source.query("ALTER TABLE writers DISABLE ROW LEVEL SECURITY")
 })
 
-test("a write is refused if Postgres would always reject it, and not for a fault that may pass", async () => {
-  const run = (sql: string) => outcomeOf((database) => database.query(sql))
-  const block = (text: string) => `DO $$ DECLARE n int; BEGIN ${text}; END $$`
-  const asGuest = (setUp: string) => `CREATE ROLE guest; ${setUp}; SET LOCAL ROLE guest; INSERT INTO effects VALUES (1)`
-  for (const [sql, reason] of [
-    ["INSERT INTO effects VALUES (1), (1) ON CONFLICT (id) DO UPDATE SET id = 1", /a second time/],
-    [block("SELECT id INTO STRICT n FROM effects"), /no rows/],
-    [block("ASSERT false"), /assertion/],
-    [block("RAISE 'closed' USING ERRCODE = 'AP001'"), /closed/],
-    [block("RAISE insufficient_privilege"), /insufficient_privilege/],
-    ["SELECT to_tsquery('a b')", /tsquery/],
-    [asGuest("GRANT ALL ON effects TO guest; ALTER TABLE effects ENABLE ROW LEVEL SECURITY"), /policy/],
-  ] as const)
-    assert.match(`${await run(sql)}`, reason)
-  await assert.rejects(run(asGuest("")), /permission denied/)
-  await assert.rejects(run(block("RAISE serialization_failure")), /serialization/)
-  await assert.rejects(run("TABLE missing"), /does not exist/)
-  await assert.rejects(
-    outcomeOf(() => Promise.reject(Object.assign(new Error("pipe"), { code: "EPIPE" }))),
-    /pipe/,
-  )
-})
-
 test("a refusal has Postgres's message, and not the SQL and values that a query builder adds", async () => {
-  for (const keep of [(cause: unknown) => ({ cause }), () => ({ code: "22012" })]) {
+  for (const keep of [(cause: unknown) => ({ cause }), () => ({ code: "23505" })]) {
     const wrap = (cause: unknown) => Promise.reject(Object.assign(new Error("params: secret"), keep(cause)))
-    const outcome = await outcomeOf((database) => database.query("SELECT 1 / 0").catch(wrap))
-    assert.match(`${outcome}`, /^(?!.*secret).*(division by zero|22012)/)
+    const outcome = await outcomeOf((database) => database.query(TWICE).catch(wrap))
+    assert.deepEqual(outcome, [DUPLICATE, []])
   }
 })
 
-test("a rejection refuses a write wherever a library's error has it, and an error of the handler's own does not", async () => {
+test("a constraint refuses a write wherever a library's error has it, and an error of the handler's own does not", async () => {
   const wrapped = (wrap: (error: Error) => unknown) =>
-    outcomeOf((database) => database.query("SELECT 1 / 0").catch((error) => Promise.reject(wrap(error))))
+    outcomeOf((database) => database.query(TWICE).catch((error) => Promise.reject(wrap(error))))
   for (const wrap of [
     (nativeError: Error) => Object.assign(new Error("failed"), { nativeError }),
     (cause: Error) => new Error("failed", { cause: new AggregateError([cause]) }),
     ({ message }: Error) => new Error(`secret: ${message}`),
     (error: Error) => Object.assign(error, { message: `secret - ${error.message}` }),
   ])
-    assert.deepEqual(await wrapped(wrap), ["division by zero", []])
-  assert.deepEqual(await wrapped(({ message }) => new Refusal(`no ${message}`)), ["no division by zero", []])
+    assert.deepEqual(await wrapped(wrap), [DUPLICATE, []])
+  assert.deepEqual(await wrapped(({ message }) => new Refusal(`no ${message}`)), [`no ${DUPLICATE}`, []])
   await assert.rejects(
     wrapped(() => new Error("later")),
     /later/,
   )
-})
-
-test("a value that its type cannot parse refuses a write, and another service's error code does not", async () => {
-  await source.query("CREATE EXTENSION ltree")
-  assert.match(`${await outcomeOf((database) => database.query("SELECT $1::ltree", ["my folder"]))}`, /syntax error/)
-  for (const code of [20503, "20503"]) {
-    const fail = () => Promise.reject(Object.assign(new Error("unavailable"), { code }))
-    await assert.rejects(outcomeOf(fail), /unavailable/)
-  }
 })
 
 test("Postgres ends the transaction of a frozen server, and another applies the write", async (t) => {
@@ -1126,7 +1131,7 @@ test("a write names its user as the API reads the token, or else as `author` doe
     t.after(() => other.close())
     const { user } = await new Promise<SentWrite>((resolve) => {
       const send = (write: SentWrite) => new Promise<never>(() => resolve(write))
-      createWrites(other, { send, author, guesses: { it() {} } }).run("it")
+      createWrites(other, { organizationClaims: [], send, author, guesses: { it() {} } }).run("it")
     })
     assert.equal(user, author ? "7" : "zoë 100%")
   }
@@ -1136,7 +1141,12 @@ test("a missing query of the writers is reported, and loses no write", async (t)
   const reported = new Promise((onError) => {
     const other = createClient({ url, token: token("ada"), onError })
     t.after(() => other.close())
-    const lost = createWrites(other, { send: assert.fail as never, writers: "writres", guesses: { it() {} } })
+    const lost = createWrites(other, {
+      organizationClaims: [],
+      send: assert.fail as never,
+      writers: "writres",
+      guesses: { it() {} },
+    })
     lost.run("it")
     t.after(() => assert.deepEqual([lost.pending.length, lost.error?.name], [1, "QueryError"]))
   })

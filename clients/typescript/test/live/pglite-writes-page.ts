@@ -13,7 +13,11 @@ const page = {
     // This blocks the page, which must not count against the time limit of a write.
     await store.load()
     const send = () => new Promise<never>(() => {})
-    writes = createWrites(createClient({ ...options, store, onError() {} }), { send, guesses: { mark() {} } }) as Writes
+    writes = createWrites(createClient({ ...options, store, onError() {} }), {
+      organizationClaims: [],
+      send,
+      guesses: { mark() {} },
+    }) as Writes
   },
   /** Saves a write, and returns the marks of all that are pending. */
   async save(mark: number): Promise<unknown[]> {

@@ -85,6 +85,7 @@ test("a list grows, keeps its rows meanwhile, and renders only the rows that are
 test("a list that is opened afresh is not loading more, and one that a guess has shortened has more", async (t) => {
   const { client, page, shows } = open(t, 0)
   const writes = createWrites(client, {
+    organizationClaims: [],
     send: () => new Promise(() => {}),
     guesses: { remove: (tables) => tables.delete("cards", { id: 0 }) },
   })
@@ -150,6 +151,7 @@ test("a mutation is pending until it is confirmed or refused, and the status fol
   const { client, link, page, shows } = open(t)
   type Title = { id: number; title: string }
   const writes = createWrites(client, {
+    organizationClaims: [],
     send: sendTo({
       name: (database, { id, title }) => database.query("UPDATE cards SET title = $2 WHERE id = $1", [id, title]),
     }),
@@ -343,7 +345,11 @@ async function visit(
   }
   const sent: SentWrite[] = []
   if (earlier) {
-    const writes = createWrites(former, { guesses, send: (write) => new Promise(() => sent.push(write)) })
+    const writes = createWrites(former, {
+      organizationClaims: [],
+      guesses,
+      send: (write) => new Promise(() => sent.push(write)),
+    })
     await Promise.all([writes.run("mark").saved, writes.run("mark").saved, until("one is sent", () => sent.length)])
   }
   await former.saved()
@@ -383,6 +389,7 @@ async function visit(
   const client = link.connect({ ...own(), patience: Infinity, ...options })
   t.after(() => client.close())
   const writes = createWrites(client, {
+    organizationClaims: [],
     guesses,
     send: (write, context) => isOnline.then(() => sendTo(handlers)(write, context)),
   })

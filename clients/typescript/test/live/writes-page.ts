@@ -19,6 +19,7 @@ export interface Rendered {
 const { url, api, token } = Object.fromEntries(new URLSearchParams(location.search))
 const client = createClient({ url: url!, token, store: indexedDbStore() })
 const writes = createWrites(client, {
+  organizationClaims: [],
   url: api,
   guesses: {
     mark(tables, { id, board, mark }: Mark) {

@@ -170,7 +170,7 @@ export class Tab {
         WebSocket: this.#webSocket(),
         transport: "websocket",
         patience: Infinity,
-        onError: (error) => /not answered/.test(`${error}`) || world.errors.push(error),
+        onError: (error) => /not answered|keeps failing/.test(`${error}`) || world.errors.push(error),
         ...options,
       },
       {

@@ -24,6 +24,8 @@ interface Made extends Pick<Session, "sub" | "company"> {
   mayBeRefused?: boolean
   /** `pending` listed it, and the app then erased the store. */
   isErased?: boolean
+  /** The app has released it although it was overtaken. */
+  isReleased?: boolean
   /** Once its cancellation is saved: the pages that were open, each of which may have had one request on its way. */
   unaware?: Set<Page>
 }
@@ -33,6 +35,10 @@ export class Delivery {
   readonly made = new Map<number, Made>()
   applied: (Session & { mark: number; position: number })[] = []
   route = direct
+  /** The API is that of an earlier release, which knows nothing of `madeAt`. */
+  isEarlier = false
+  /** What each handler throws, as while a grant is missing. */
+  failure?: string
   /** While the standby is cut off: how far it has come, and the requests whose commits wait for it. */
   #standby?: { position: number; waiting: ((response: Response) => void)[] }
 
@@ -53,10 +59,9 @@ export class Delivery {
     return new Page(this, session, options, more)
   }
 
-  async apply(
-    { writer, number, after, args, refusal, user, madeAt }: SentWrite,
-    token: string | undefined,
-  ): Promise<Response> {
+  async apply(write: SentWrite, token: string | undefined): Promise<Response> {
+    const { writer, number, args, refusal, user } = write
+    const { madeAt, afterIfChecked: after = write.after }: Partial<SentWrite> = this.isEarlier ? {} : write
     const [{ database }, session] = [this.browser.world, (claimsOf(token) ?? {}) as Session]
     const { sub } = session
     if (!sub || sub !== (user ?? sub)) return new Response("", { status: 401 })
@@ -70,12 +75,16 @@ export class Delivery {
         Date.parse(`${it.written_at}`) > madeAt!
       if (database.result({ name: "writers", user: sub }).some(passes)) return new Response("", { status: 409 })
       if (isBad) return Response.json({ refusal: "bad" }, { status: 422 })
+      const failing = args && this.failure ? { [number]: this.failure } : undefined
+      const refusals = JSON.stringify({ ...JSON.parse(row?.refusals ?? "{}"), [number]: refusal, failing })
+      if (failing && refusals === row?.refusals) return new Response("", { status: 500 })
       database.commit(({ writers }) => {
-        const refusals = JSON.stringify({ ...JSON.parse(row?.refusals ?? "{}"), [number]: refusal })
-        const id = row?.id ?? `${database.head}`
-        writers.rows.set(`${sub} ${writer}`, { id, owner: sub, writer, number: `${number}`, refusals } as ModelRow)
+        const [id, written_at] = [row?.id ?? `${database.head}`, new Date(Date.now()).toISOString()]
+        const next = { id, owner: sub, writer, number: `${failing ? last : number}`, refusals, written_at }
+        writers.rows.set(`${sub} ${writer}`, next as ModelRow)
       })
-      if (args) this.applied.push({ ...session, mark, position: database.head })
+      if (failing) return new Response("", { status: 500 })
+      if (args) this.applied.push({ ...session, company: session.company ?? undefined, mark, position: database.head })
     }
     return this.#standby ? new Promise((resolve) => this.#standby!.waiting.push(resolve)) : new Response()
   }
@@ -106,8 +115,10 @@ export class Delivery {
       if (at < 0) continue
       assert.equal(this.applied[at]!.sub, sub, `write ${mark} was applied as another user`)
       assert.equal(this.applied[at]!.company, company, `write ${mark} was applied in another organization`)
-      for (const earlier of follows)
-        assert(marks.indexOf(earlier) < at || this.made.get(earlier)!.isErased, `write ${mark} overtook ${earlier}`)
+      for (const earlier of follows) {
+        const { isErased, isReleased } = this.made.get(earlier)!
+        assert(marks.indexOf(earlier) < at || isErased || isReleased, `write ${mark} overtook ${earlier}`)
+      }
     }
   }
 }
@@ -133,11 +144,14 @@ export class Page {
     const onError = (error: unknown) => void this.told.push(`${error}`)
     this.tab = delivery.browser.open(session.sub, [], { token: () => tokenFor(this.session), onError, ...options })
     this.writes = this.tab.script.createWrites(this.tab.client, {
+      organizationClaims: [{ claim: "company", optional: true }],
       ...more,
       guesses: { mark() {} },
       send: (write, { token }) => {
         const mark = (write.args as Mark | undefined)?.mark
-        if (delivery.made.get(mark!)?.unaware?.delete(this) === false)
+        // A page that has given up its store, and hears nothing from other tabs, cannot know of their cancellations.
+        const isCutOff = delivery.browser.losesNewsOfWrites && this.told.some((it) => it.includes("sent without it"))
+        if (delivery.made.get(mark!)?.unaware?.delete(this) === false && !isCutOff)
           delivery.browser.world.errors.push(
             new assert.AssertionError({ message: `write ${mark} was cancelled, and is sent` }),
           )
@@ -168,6 +182,19 @@ export class Page {
       .catch(() => {})
   }
 
+  /** Does with each held write what its user might: none is sent to another organization. */
+  resolveHolds(choose: () => boolean) {
+    for (const { id, args, reason } of this.writes.held) {
+      const { mark } = Object(args) as Mark
+      if (!["failing", "overtaken", "old"].includes(reason) || !this.pending.includes(mark)) continue
+      if (choose()) this.cancel(mark)
+      else {
+        this.delivery.made.get(mark)!.isReleased ||= reason === "overtaken"
+        this.writes.release(id)
+      }
+    }
+  }
+
   become(session: Session) {
     this.session = session
     this.tab.client.refresh().catch(() => {})
@@ -187,7 +214,8 @@ export class Page {
   }
 }
 
-export const tokenFor = ({ sub, ...claims }: Session): string | undefined => sub && tokenOf(sub, claims)
+export const tokenFor = ({ sub, ...claims }: Session): string | undefined =>
+  sub && tokenOf(sub, { company: null, ...claims })
 
 export async function deliver<Result>(
   seed: number,

@@ -34,8 +34,6 @@ export class Engine {
   readonly refusals: number[] = []
   /** Whether new links take shapes that have no rows yet. */
   opens = false
-  /** The claims that its shapes use. With none it answers 404, as an engine with no named shapes does. */
-  claims?: string[] = ["/sub", "/team", "/company", "/org_id"]
   /** Whether a proxy passes on a response only when it has ended. A poll's is always held so. */
   isBuffered = false
   /** Whether it refuses every token, as when its key has been changed. */
@@ -93,8 +91,6 @@ export class Engine {
     if (url.pathname === "/v1/health") return new Response()
     this.log.push(address)
     if (init.method === "POST") return this.#post(init, url.searchParams.get("poll"))
-    if (url.pathname === "/v1/shapes")
-      return Response.json({ claims: this.claims }, { status: this.claims ? 200 : 404 })
     const response = this.#answer(url, new Headers(init.headers).get("authorization")?.slice(7))
     return new Promise((resolve) => {
       const answer = (given = response) => {

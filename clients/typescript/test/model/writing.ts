@@ -31,14 +31,15 @@ export class App {
 
   constructor(readonly browser: Browser) {}
 
-  open(user = "ada", options: Partial<ClientOptions> = {}): Writer {
-    const writer = new Writer(this, this.browser.open(user, [], options))
+  open(user = "ada", options: Partial<ClientOptions> = {}, organizationClaims: string[] = []): Writer {
+    const writer = new Writer(this, this.browser.open(user, [], options), organizationClaims)
     this.writers.set(writer.tab, writer)
     return writer
   }
 
   /** It answers a bad write as an API does that records no refusal by itself. */
-  apply({ writer, number, after, args, refusal, user: author }: SentWrite, token: string | undefined): Response {
+  apply(write: SentWrite, token: string | undefined): Response {
+    const { writer, number, afterIfChecked: after = write.after, args, refusal, user: author } = write
     const { database, engine } = this.browser.world
     const user = engine.authorize("/writers", token)?.user
     if (!user || user !== (author ?? user)) return new Response("", { status: 401 })
@@ -84,8 +85,10 @@ export class Writer {
   constructor(
     private readonly app: App,
     readonly tab: Tab,
+    organizationClaims: string[],
   ) {
     this.writes = tab.script.createWrites(tab.client, {
+      organizationClaims,
       guesses,
       send: (write, { token }) => tab.awaited(app.route(() => app.apply(write, token))),
     })

@@ -77,6 +77,7 @@ useQuery("issues", { params: { mood: "calm" } })
 client.query("issues", { groupBy: ["teem"] })
 
 const writes = createWrites(client, {
+  organizationClaims: [],
   url: "/api/write",
   guesses: {
     rename: (tables, issue: { id: number; title: string }) => tables.update("issues", issue),

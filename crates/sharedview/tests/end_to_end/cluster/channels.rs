@@ -174,7 +174,7 @@ async fn a_guess_is_what_postgres_then_has() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_api_bounds_a_denial_and_stops_an_overtaken_write() -> Result<()> {
+async fn the_api_refuses_only_by_a_verdict_and_stops_an_overtaken_write() -> Result<()> {
     run("delivery", None).await
 }
 
