@@ -16,7 +16,7 @@ The SQLite store sets `secure_delete` and `journal_size_limit = 0`, and truncate
 
 ## Cost
 
-`refresh` now rejects if the store cannot even list its owners, since rows may be left. SQLite writes each freed page once more, and makes a checkpoint for each query that a cache drops.
+`refresh` now rejects if the store cannot even list its owners, since rows may be left. SQLite writes each freed page once more, and makes a checkpoint for each kept query or pending write that it removes.
 
 ## Limits
 

@@ -13,7 +13,7 @@ import { Browser, scriptWith, type Tab } from "./model/browser.js"
 import type { Patch } from "./model/bundle.js"
 import { keyOf, type ModelRow, nameOf } from "./model/database.js"
 import { MemoryRecords } from "./model/records.js"
-import { story } from "./model/story.js"
+import { knownStory, story } from "./model/story.js"
 import { tokenOf, World } from "./model/world.js"
 
 const seeds = Array.from({ length: Number(process.env.SEEDS ?? 12) }, (_, at) => Number(process.env.SEED ?? 0) + at)
@@ -475,6 +475,16 @@ phoneStory("a user who is refused everything keeps no closed query", async (phon
   await phone.start()
   await world.run(5000)
   assert.deepEqual([world.client.status, keptIn(phone.records)], ["idle", []])
+})
+
+knownStory("a revocation that touches no open query reaches the cache within a minute", /still kept/, async (world) => {
+  const phone = new Phone(world)
+  await phone.start()
+  await phone.visit("mine")
+  revokeRow2(world)
+  await world.run(60_000)
+  world.client.pause()
+  assert.notEqual(await phone.shows(), "cached 1,2,3,4", "the row is still kept")
 })
 
 const OUTAGES: Record<string, () => Response> = {

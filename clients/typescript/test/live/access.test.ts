@@ -58,20 +58,21 @@ for (const transport of ["websocket", "sse"] as const) {
         assert.equal(firstSyncs(), syncs)
       }),
 
-      t.test("a user whose token is not renewed loses the rows, and has them again after signing in", async (t) => {
+      t.test("a user whose token is not renewed keeps the rows, is told, and resumes after signing in", async (t) => {
         let current = token("1", 4)
         const store = new MemoryStore()
-        const { client } = connect(t, { token: () => current, store })
+        const { client, firstSyncs } = connect(t, { token: () => current, store })
         const boards = client.query("boards")
         await boards.ready
-        await until("it fails", () => boards.status === "error")
-        await assert.rejects(boards.ready, { status: 401 })
+        const syncs = firstSyncs()
+        await until("it is told", () => boards.error)
         await client.saved()
-        assert.deepEqual([boards.rows, store.saved?.rows.size], [[], 0])
+        assert.match(`${boards.status} ${boards.error}`, /^behind .*401/)
+        assert.deepEqual([boards.rows.length, store.saved?.rows.size], [5, 5])
         current = token("1")
         await client.refresh()
-        await boards.ready
         await follows(boards)
+        assert.equal(firstSyncs(), syncs)
       }),
 
       t.test("another user is given none of the former's changes", async (t) => {

@@ -335,8 +335,9 @@ for (const user of [undefined, () => "1"]) {
     assert.deepEqual(await visit("second"), written, "it is lost when its query closes")
 
     const expired = connect("second", -3600)
-    expired.query("boards")
-    await until("the rows are withdrawn", isEmpty).finally(() => expired.close())
+    const refused = expired.query("boards")
+    await until("the token is refused", () => refused.error).finally(() => expired.close())
+    assert(!(await isEmpty()), "an expired token has erased the rows")
     assert.deepEqual(await visit("second"), written, "it is lost when a token expires")
 
     await connect("second").close({ erase: true })
