@@ -260,9 +260,13 @@ export class PendingWrites implements Writes, Overlay {
       if (isUnsure) this.#reportOnce(state, new Error(NO_WRITERS))
       return isUnsure
     }
+    const confirmed = () => update().filter((entry) => this.#isApplied(entry)).length
     return {
       get isLoading() {
         return look()
+      },
+      get confirmed() {
+        return confirmed()
       },
       get hasGuesses() {
         return update().length > 0
@@ -272,11 +276,6 @@ export class PendingWrites implements Writes, Overlay {
         return placing.rowsOf(key, isRaw, confirmed, draft)
       },
     }
-  }
-
-  guessedOn(state: State, results: Results): Overlay["rowsOf"] {
-    const [placing, draft] = [new Placing(state, results), this.#replay(state, this.#guessed)]
-    return (key, isRaw, rows) => placing.rowsOf(key, isRaw, rows, draft)
   }
 
   published(haveRowsChanged: boolean) {
