@@ -16,8 +16,8 @@ In both, the guesses were chosen by another position than that of the rows. The 
 
 ## Cost
 
-An app with writes flushes its store as it keeps a query, and a kill between the two writes loses that query from the cache. A loading `local` query copies the open rows at each change while writes are pending. A list that is opened only after the confirmation shows its rows as they were kept, without the write, until it is checked.
+An app with writes flushes its store as it keeps a query, and a kill between the two writes loses that query from the cache. A loading `local` query copies the open rows at each change while writes are pending. A list that is opened only after the confirmation shows its rows as they were kept, without the write, until it is checked. So the kept queries are checked once more when the writes of an absence have been confirmed, within [the budget of checks](../when-rows-go.md#a-row-that-has-left).
 
 ## Tests
 
-In `cache.test.ts`: "a kept query never shows a write twice, wherever the app is killed", and "a confirmed write stays in a kept query".
+In `cache.test.ts`: "a kept query never shows a write twice, wherever the app is killed", "a confirmed write stays in a kept query", and "a write that was made offline".

@@ -686,3 +686,18 @@ phoneStory("a confirmed write stays in a kept query until that has resumed", asy
   await hold()
   assert.doesNotMatch(textOf(query), /2/)
 })
+
+phoneStory("a write that was made offline reaches the kept queries that are not open", async (phone, world) => {
+  await phone.start()
+  const { writes, apply } = writesOf(world)
+  await phone.visit("mine")
+  world.client.pause()
+  writes.run("add", "7")
+  await world.clock.pass(5000)
+  world.client.resume()
+  await world.run(3000)
+  apply()
+  await world.run(3000)
+  world.client.pause()
+  assert.deepEqual([writes.pending, await phone.shows()], [[], "cached 1,2,3,4,7"])
+})

@@ -31,6 +31,8 @@ export class Checks {
   #publishedAt = -Infinity
   /** Whether a query has been refused for good. That shows that the engine answers, though the client may never be live. */
   #wasRefused = false
+  /** Whether writes that were pending at the end of an absence may still be. */
+  #hasOfflineWrites = false
   readonly #attempts = new WeakMap<KeptQuery, number>()
   readonly #running = new Map<QueryKey, { query: KeptQuery; finish(): void }>()
   #isLooping = false
@@ -55,7 +57,7 @@ export class Checks {
   }
 
   published() {
-    const { core, network } = this.parts
+    const { core, host, network } = this.parts
     for (const [key, { finish }] of this.#running) {
       // A resume's first refusal may be followed by a first sync, whose answer is the one that counts.
       const { failures = 0, refusals = 0, isLost } = core.queries.get(key) ?? {}
@@ -70,7 +72,14 @@ export class Checks {
       this.#awaySince ??= Date.now()
       return
     }
-    if (since(this.#awaySince ?? Date.now()) >= ABSENCE) this.#dueBefore = Date.now()
+    const hasGuesses = Boolean(host.overlay?.hasGuesses)
+    if (since(this.#awaySince ?? Date.now()) >= ABSENCE) {
+      this.#dueBefore = Date.now()
+      this.#hasOfflineWrites = hasGuesses
+    }
+    // Their guesses have gone from the kept queries, and the first checks may have come before their results.
+    if (this.#hasOfflineWrites && !hasGuesses) this.suspect()
+    this.#hasOfflineWrites &&= hasGuesses
     this.#awaySince = undefined
     if (this.kept.session.isWriting && this.kept.isListed && !this.#isLooping) void this.#loop()
   }
