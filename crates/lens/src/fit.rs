@@ -27,9 +27,10 @@ pub struct Lens {
 pub(crate) enum Home {
     /// A window has one group, with no key.
     Window,
-    /// Each row has at most one key in the query's only index.
+    /// The row alone tells its group. It has at most one key in the query's only index, or else the query is an aggregate,
+    /// whose changes are added up in any order.
     OwnKey,
-    /// A row can be in several groups, and is sent under the same one as in the scope.
+    /// A row can be in several groups. The query [has its scope's paths](Plan::has_paths_of), and so sends it under the same one.
     AsInScope,
 }
 
@@ -41,22 +42,13 @@ impl Lens {
         if related.any(|select| select.is_clock() && !select.paths.is_empty()) {
             return Err(GivesUp::Time);
         }
-        let (own, theirs) = (&plan.outer().paths, &scope.outer().paths);
-        // A client's list may leave out some of a path's constants, but none that a row which passes its filter has.
-        let is_same = |(own, theirs): (&AccessPath, &AccessPath)| {
-            own.index == theirs.index
-                && match (own.keys, theirs.keys) {
-                    (Keys::Constant(_), Keys::Constant(_)) => true,
-                    (own, theirs) => own == theirs,
-                }
-        };
+        let has_scopes_paths = plan.has_paths_of(&scope);
         let home = match only_index(&plan) {
-            _ if theirs.iter().any(AccessPath::is_scan) => return Err(GivesUp::Scan),
+            _ if scope.outer().paths.iter().any(AccessPath::is_scan) => return Err(GivesUp::Scan),
             _ if plan.window.is_some() => Home::Window,
-            Some(index) if only_index(&scope) == Some(index) || listed_keys(&own[0]).is_some() => {
-                Home::OwnKey
-            }
-            None if own.len() == theirs.len() && own.iter().zip(theirs).all(is_same) => Home::AsInScope,
+            _ if plan.aggregate.is_some() => Home::OwnKey,
+            Some(_) if has_scopes_paths || Lens::lists_groups(&plan) => Home::OwnKey,
+            None if has_scopes_paths => Home::AsInScope,
             _ => return Err(GivesUp::OtherPaths),
         };
         let limit = plan.limit(&params).map_or(0, |limit| limit.try_into().unwrap_or(u32::MAX));
@@ -101,6 +93,7 @@ impl Lens {
     pub(crate) fn home_of(&self, row: &Row) -> Option<Group> {
         match self.home {
             Home::Window => Some(window_group()),
+            Home::OwnKey if self.plan.aggregate.is_some() => Some(window_group()),
             Home::OwnKey => groups_in(&self.plan.outer().paths[0].index, row).next(),
             Home::AsInScope => None,
         }

@@ -27,6 +27,7 @@ mod related;
 mod scan;
 mod source;
 mod tally;
+mod transcript;
 mod window;
 
 pub use changes::{Advanced, Memory};
@@ -36,3 +37,4 @@ pub use opening::Opened;
 pub use scan::Reach;
 pub use source::{Commons, GivesUp, LookUp, Source, Watch};
 pub use tally::Tally;
+pub use transcript::Transcript;

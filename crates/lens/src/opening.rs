@@ -1,7 +1,6 @@
 //! A page of a lens's result at a position.
 
 use sv_model::{Cursor, Edge, Group, Position, Row};
-use sv_query::Fold;
 
 use crate::changes::Memory;
 use crate::fit::{Lens, window_group};
@@ -61,16 +60,12 @@ impl Lens {
                     .ok_or(GivesUp::TooManyRows)?
                     .fold
             }
-            (aggregate, after) => {
+            // Only its own subscription knows which rows the earlier pages have added up.
+            (Some(_), Some(_)) => return Err(GivesUp::OtherPaths.into()),
+            (None, after) => {
                 let mut rows = self.all_rows(source, &reach, MOST_READS).await?;
                 rows.retain(|(place, _)| after.as_ref().is_none_or(|after| is_later(place, after)));
-                let rows = rows.into_iter().map(|(_, row)| row);
-                let Some(aggregate) = aggregate else {
-                    return Ok(Opened { rows: rows.collect(), more: None });
-                };
-                let mut fold = Fold::new(aggregate.spare);
-                self.add_all(source, &mut fold, rows.map(|row| (row, 1))).await?;
-                fold
+                return Ok(Opened { rows: rows.into_iter().map(|(_, row)| row).collect(), more: None });
             }
         };
         fold.settle(self.aggregate().spare);

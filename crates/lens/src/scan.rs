@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use sv_model::{Cursor, Edge, Group, OrderedRange, Position, Row, Want, planted};
-use sv_query::{Filter, Keys, Params, Plan};
+use sv_query::{Filter, Params, Plan};
 
 use crate::fit::{Home, Lens, only_index};
 use crate::source::{GivesUp, Source};
@@ -22,13 +22,15 @@ pub struct Reach {
     pub(crate) at: Position,
     /// Whether the scope's views must be asked about each row.
     needs_views: bool,
+    /// Whether a row may come from several of the groups, so that the views must also say under which the scope sends it.
+    has_copies: bool,
     /// What the scope asks of a row besides its group, if the row alone can answer that. It is `None` if its plan asks nothing.
     pub permission: Option<Arc<Filter>>,
     /// Whether each row is in one group, and is in the result or not whenever, for all who reach it with this permission.
     pub(crate) has_whole_groups: bool,
     /// It comes with whether a row that passes it needs no other test.
     filter: Option<(Arc<Filter>, bool)>,
-    /// Whether the rows of the groups come in the order in which the query sends them.
+    /// Whether the rows of the groups come in the order in which the query's own subscription reads them.
     pub(crate) is_in_order: bool,
 }
 
@@ -54,11 +56,11 @@ impl Lens {
             Some(permission) => permission.then(wanted),
             None => wanted.filter(|_| is_permission_known),
         };
-        let groups = match self.listed_groups().filter(|_| self.home != Home::AsInScope) {
+        let groups = match self.listed_groups() {
             _ if permission.as_ref().is_some_and(|it| it.truth() == Some(false)) => Vec::new(),
             Some(listed) if has_same_index => source.groups_among(at, listed).await?,
             // A list that only restricts a subquery's values may name groups which the client has no right to have read.
-            Some(groups) if matches!(self.plan.outer().paths[0].keys, Keys::Constant(_)) => {
+            Some(groups) if self.plan.has_clients_keys() => {
                 let is_sieved = theirs.is_some() && is_permission_known && has_list;
                 let searched = match self.scope.expected_group_rows().filter(|_| is_sieved) {
                     Some(rows) => source.groups(at, (SEARCHED_ROWS / rows.max(1)) as usize).await?,
@@ -71,6 +73,7 @@ impl Lens {
                         groups,
                         at,
                         needs_views: true,
+                        has_copies: false,
                         permission: None,
                         has_whole_groups: false,
                         filter,
@@ -83,15 +86,19 @@ impl Lens {
         };
         let is_local =
             is_permission_known || self.scope.outer().keyed || self.scope.asks_only_for_keys(Plan::OUTER);
-        let needs_views = self.home == Home::AsInScope || !is_local;
+        // These are the scope's groups. A window needs no views to drop a row's copies, which are neighbours in its order.
+        let is_missed = self.home == Home::OwnKey && planted!("lens-reads-row-twice");
+        let has_copies = theirs.is_none() && self.home != Home::Window && !is_missed;
+        let needs_views = has_copies || !is_local;
         Ok(Reach {
             groups,
             at,
             needs_views,
+            has_copies,
             permission: permission.map(Arc::new),
             has_whole_groups: !needs_views && theirs.is_some(),
             filter: filter.map(|it| (it.into(), is_whole)),
-            is_in_order: has_same_index || self.home != Home::OwnKey,
+            is_in_order: has_same_index || self.plan.has_paths_of(&self.scope),
         })
     }
 
@@ -119,7 +126,7 @@ impl Lens {
         most: usize,
     ) -> Result<Vec<(usize, Row)>, S::Error> {
         if reach.needs_views && !rows.is_empty() {
-            let group = |index: usize| (self.home == Home::AsInScope).then(|| reach.groups[index].clone());
+            let group = |index: usize| reach.has_copies.then(|| reach.groups[index].clone());
             let asked = rows.iter().map(|(index, row)| (row.clone(), group(*index))).collect();
             let mut verdicts = source.admits(reach.at, asked).await?.into_iter();
             rows.retain(|_| verdicts.next().expect("each row has a verdict"));

@@ -5,8 +5,12 @@
 //! node's memory, so it can use every condition that has a key.
 //!
 //! Both affect cost and never content. They depend only on the query and the catalog, so every node chooses alike.
+//!
+//! A query with a client's filter and its scope make one choice among the shape's conditions, by the same rule. The filter
+//! can then only [leave out some of its keys, or replace it](client_keys) with a list that has each row once.
 
 pub mod client_keys;
+pub mod rivals;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +23,7 @@ use crate::estimates::{expected_values, fewest_rows, rows, rows_per_key};
 use crate::lookups::{self, Lookup};
 use crate::recipe::{List, Recorder};
 use crate::value::Allowance;
-use crate::{Charge, Keys, Origin, Select, SelectId, narrowing};
+use crate::{Charge, Digest, Keys, Origin, Select, SelectId, narrowing};
 
 /// An `OR` that would need more access paths than this is served by a scan.
 const MAX_PATHS: usize = 16;
@@ -47,6 +51,8 @@ pub struct Choice {
     /// Alternative sets of paths, each of which finds every row that matches. Only the outer query has any.
     pub routes: Vec<Vec<Way>>,
     pub charge: Charge,
+    /// See [`Plan::found_by`](crate::Plan::found_by).
+    pub found_by: Option<Digest>,
 }
 
 /// Who decides the keys in each list of constants, and the values of each subquery.
@@ -65,6 +71,8 @@ struct Access {
     /// The places of the conditions that accept every row that it finds.
     replaces: BTreeSet<usize>,
     origin: Origin,
+    /// The conditions that give it keys. Each is a place, followed by a side and a place for each `OR` that it is in.
+    conditions: Vec<Vec<usize>>,
 }
 
 impl Access {
@@ -72,6 +80,14 @@ impl Access {
     /// read other users' rows, and learn from the time that this takes what they hold. [`client_keys`] has the exceptions.
     fn rank(&self) -> (bool, Cost) {
         (!self.origin.is_claim(), self.cost)
+    }
+
+    /// See [`Plan::found_by`](crate::Plan::found_by). The places are those of the scope's filter, which lacks the client's at `narrowing`.
+    fn digest(&self, narrowing: Option<usize>) -> Digest {
+        let conditions = self.conditions.iter().map(|places| {
+            (places[0] - usize::from(narrowing.is_some_and(|it| it < places[0])), &places[1..])
+        });
+        crate::digest(&(Vec::from_iter(conditions), Vec::from_iter(self.ways.iter().map(|(by, _)| by))))
     }
 
     fn has_only_constants(&self) -> bool {
@@ -151,7 +167,9 @@ impl AccessPathChooser<'_> {
         }
         let (of_shape, of_client) = (conditions.len(), narrowing::among(varying).map(narrowing::conjuncts));
         conditions.extend(of_client.into_iter().flatten().filter(|it| client_keys::is_plain_list(it)));
-        let (access, charge) = self.allowing_client_keys(select, access, (&conditions, of_shape));
+        let (access, charge, is_shapes) = self.allowing_client_keys(select, access, (&conditions, of_shape));
+        let found_by = (access.as_ref().filter(|_| is_outer && is_shapes))
+            .map(|access| access.digest(varying.iter().position(|it| it.op == Op::Narrowing)));
         let keyed =
             (0..varying.len()).all(|place| access.as_ref().is_some_and(|it| it.replaces.contains(&place)));
         let is_false = fixed.iter().any(|term| matches!(term.op, Op::Literal(..)));
@@ -167,7 +185,8 @@ impl AccessPathChooser<'_> {
             true => vec![paths.clone()],
             false => Vec::new(),
         };
-        Choice { paths, keyed, replaced: access.map(|it| it.replaces).unwrap_or_default(), routes, charge }
+        let replaced = access.map(|it| it.replaces).unwrap_or_default();
+        Choice { paths, keyed, replaced, routes, charge, found_by }
     }
 
     /// A route by constants, if there are any with a key, and one through subqueries. Which is the more selective
@@ -277,7 +296,13 @@ impl AccessPathChooser<'_> {
             distinct: Reverse(columns().filter_map(|column| distinct(self.table, column)).max()),
         };
         let origin = self.origin_of(condition);
-        Some(Access { ways: vec![(by, source)], cost, replaces: [place].into(), origin })
+        Some(Access {
+            ways: vec![(by, source)],
+            cost,
+            replaces: [place].into(),
+            origin,
+            conditions: vec![vec![place]],
+        })
     }
 
     /// Who chose the constants of a condition, or the values of its subquery.
@@ -339,6 +364,7 @@ impl AccessPathChooser<'_> {
             {
                 whole.cost = whole.cost.together_with(access.cost);
                 whole.replaces.extend(access.replaces);
+                whole.conditions.extend(access.conditions);
                 chosen.push(lookup);
             }
         }
@@ -377,20 +403,29 @@ impl AccessPathChooser<'_> {
         let by = KeySpec(vec![(lookup.slot, lookup.form.clone())]);
         let origin =
             lookup.places.iter().map(|place| self.origin_of(conditions[*place])).max().unwrap_or_default();
-        Access { ways: vec![(by, source)], cost, replaces: lookup.replaces.into_iter().collect(), origin }
+        let conditions = lookup.places.iter().map(|place| vec![*place]).collect();
+        Access {
+            ways: vec![(by, source)],
+            cost,
+            replaces: lookup.replaces.into_iter().collect(),
+            origin,
+            conditions,
+        }
     }
 
     fn union(&self, place: usize, sides: &[Expr], purpose: Purpose) -> Option<Access> {
         let (mut ways, mut worst, mut origin, mut is_exact) = (Vec::new(), None, Origin::default(), true);
+        let mut used = Vec::new();
         // A side that is a constant false or NULL, as query builders write for an empty list, adds no rows.
-        for side in
-            sides.iter().filter(|side| !matches!(side.op, Op::Literal(..)) || **side == Expr::boolean(true))
-        {
+        let sides =
+            sides.iter().filter(|side| !matches!(side.op, Op::Literal(..)) || **side == Expr::boolean(true));
+        for (number, side) in sides.enumerate() {
             let conditions = if side.op == Op::And { side.arguments.iter().collect() } else { vec![side] };
             if let Some(access) = self.best(&conditions, purpose) {
                 is_exact &= access.replaces.len() == conditions.len();
                 (worst, origin) = (worst.max(Some(access.cost)), origin.max(access.origin));
                 ways.extend(access.ways);
+                used.extend(access.conditions.iter().map(|inner| [&[place, number], &inner[..]].concat()));
                 continue;
             }
             // An `EXISTS` with no correlation has one value while it is true, the empty key, and that names the whole
@@ -400,6 +435,7 @@ impl AccessPathChooser<'_> {
                 _ => None,
             });
             ways.push((KeySpec::default(), Source::Keys(Keys::Values(guard?))));
+            used.push(vec![place, number]);
             is_exact &= conditions.len() == 1;
         }
         let path = |(by, source): &(KeySpec, Source)| match source {
@@ -412,6 +448,7 @@ impl AccessPathChooser<'_> {
             cost: worst?,
             replaces: replaces.into_iter().collect(),
             origin,
+            conditions: used,
         })
     }
 

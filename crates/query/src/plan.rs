@@ -57,6 +57,11 @@ pub struct Plan {
     pub relations: Vec<RelationPlan>,
     /// Whether [`Plan::has_clients_time`] holds without the relations.
     pub(crate) is_timed_by_client: bool,
+    /// Which of the shape's conditions give the outer access paths their keys, and in which indexes. It is `None` for a scan,
+    /// and if a list of the client's has taken their place. See [`Plan::has_paths_of`].
+    pub(crate) found_by: Option<Digest>,
+    /// Whether an earlier build may have [derived it wrongly](crate::paths::rivals). None did that to a relation.
+    pub(crate) had_wrong_rows: bool,
     pub(crate) dependencies: Dependencies,
     pub(crate) memo: OnceLock<Box<dyn Any + Send + Sync>>,
 }
@@ -94,15 +99,17 @@ impl Plan {
             charge,
             relations,
             aggregate,
+            found_by,
             unlabelled_digest: _,
             format: _,
             table: _,
             tables: _,
             is_timed_by_client: _,
+            had_wrong_rows: _,
             dependencies: _,
             memo: _,
         } = self;
-        *aggregate == other.aggregate
+        (aggregate, found_by) == (&other.aggregate, &other.found_by)
             && (digest, version, since, columns, window, replica, selects, uses_collation_report, charge)
                 == (
                     &other.digest,

@@ -6,17 +6,19 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use sv_expr::{Expr, Function, ListPart, Op};
-use sv_model::{Clock, Column, Key, KeyForm, KeySpec, Order, Position, Slot, SortColumn, SortType, Table};
+use sv_model::{
+    Clock, Column, Key, KeyForm, KeySpec, Order, Position, Slot, SortColumn, SortType, Table, planted,
+};
 
 use crate::dependencies::{Dependencies, description};
 use crate::parse::Checked;
 use crate::paths::client_keys::push_into_subqueries;
-use crate::paths::{AccessPathChooser, Choice, Origins};
+use crate::paths::{AccessPathChooser, Choice, Origins, rivals};
 use crate::recipe::{List, Recorder};
 use crate::value::{Allowance, TOO_MUCH_WORK, Ty};
 use crate::{
-    AccessPath, Charge, Index, Keys, Origin, Params, Plan, Query, ReplicaMode, Select, SelectId, Term,
-    TimeCondition, clock, digest, narrowing,
+    AccessPath, Charge, Digest, Index, Keys, Origin, Params, Plan, Query, ReplicaMode, Select, SelectId,
+    Term, TimeCondition, clock, digest, narrowing,
 };
 
 /// The parser allows fewer subqueries than this, but `BETWEEN` and `IN` repeat their operand with any that it
@@ -48,7 +50,10 @@ pub fn plan(
     } else if let Some(refusal) = planner.refusal {
         return Err(refusal);
     }
-    let Planner { mut selects, tables, constants, nodes, mut dependencies, charges, .. } = planner;
+    let Planner {
+        mut selects, tables, constants, nodes, mut dependencies, charges, origins, found_by, ..
+    } = planner;
+    let had_wrong_rows = window.is_none() && origins.is_some_and(|it| rivals::had_wrong_rows(&selects, &it));
     let may_fail = |it: &Expr| it.op != Op::Narrowing && it.has(&|op| matches!(op, Op::Call(_)));
     let hides_failing_rows =
         query.is_named() && selects.iter().flat_map(|it| narrowing::conjuncts(&it.varying)).any(may_fail);
@@ -105,11 +110,7 @@ pub fn plan(
     if let Some(order) = &window {
         [digest, version] = [digest, version].map(|hash| crate::digest(&(hash, unlabelled_order(order))));
         // Earlier builds lost rows if the filter read such a column, and the new version makes their clients refetch.
-        let is_misordered = |it: &SortColumn| {
-            let column = table.column(it.slot).filter(|_| selects[Plan::OUTER].reads.contains(&it.slot));
-            column.is_some_and(|column| !it.ty.compares_as(&Ty::of(&column.ty)))
-        };
-        if order.columns.iter().any(is_misordered) {
+        if order.columns.iter().any(|it| is_misordered(it, &table, &selects[Plan::OUTER])) {
             version = crate::digest(&version);
         }
         let enums = order.columns.iter().filter(|column| matches!(column.ty, SortType::Enum(_)));
@@ -146,6 +147,8 @@ pub fn plan(
             aggregate: None,
             replica,
             is_timed_by_client,
+            found_by,
+            had_wrong_rows,
             selects,
             tables,
             uses_collation_report,
@@ -158,6 +161,12 @@ pub fn plan(
     ))
 }
 
+/// Whether the filter reads a column of the order, and compares its values in another way.
+fn is_misordered(sorted: &SortColumn, table: &Table, outer: &Select) -> bool {
+    let column = table.column(sorted.slot).filter(|_| outer.reads.contains(&sorted.slot));
+    column.is_some_and(|column| !sorted.ty.compares_as(&Ty::of(&column.ty)))
+}
+
 fn plan_selects<'a>(
     query: &Query,
     (table, lookup_columns, clock): (&Arc<Table>, &'a [Slot], Option<&'a Arc<Table>>),
@@ -167,6 +176,7 @@ fn plan_selects<'a>(
     (allowance, recorder): (&'a Allowance, &'a Recorder),
 ) -> Planner<'a> {
     let has_client = query.has_client_params() || of_client.is_some();
+    let is_scope = query.is_scope() && !planted!("scope-has-rival-keys");
     let attempt = |filter, dependencies, may_look_up_hidden_rows| {
         let (selects, tables, constants, nodes, charges) = Default::default();
         let mut planner = Planner {
@@ -174,7 +184,7 @@ fn plan_selects<'a>(
             tables,
             constants,
             nodes,
-            origins: has_client.then(Origins::default),
+            origins: (has_client || is_scope).then(Origins::default),
             dependencies,
             leading: window.map(|order| order.columns[0].clone()),
             allowance,
@@ -182,6 +192,7 @@ fn plan_selects<'a>(
             lookup_columns,
             may_look_up_hidden_rows,
             charges,
+            found_by: None,
             clock,
             refusal: None,
         };
@@ -218,7 +229,7 @@ fn with_clients_conditions(filter: Expr, of_client: Option<Expr>, may_look_up_hi
 }
 
 /// The list to which a conjunct of the shape's or the client's confines a key of one column.
-fn listed_keys(varying: &Expr, by: &KeySpec) -> Option<usize> {
+pub(crate) fn listed_keys(varying: &Expr, by: &KeySpec) -> Option<usize> {
     let own = narrowing::conjuncts(varying);
     own.iter().chain(narrowing::among(own).into_iter().flat_map(narrowing::conjuncts)).find_map(|it| match it
         .op
@@ -284,13 +295,15 @@ struct Planner<'a> {
     tables: Vec<Arc<Table>>,
     constants: Vec<List>,
     nodes: usize,
-    /// Who chose each constant. It is tracked only if the client chose a parameter, since it affects no other
-    /// plan.
+    /// Who chose each constant. It is tracked only if the client chose a parameter or a filter, and for a scope, which
+    /// must choose as the queries with a filter do.
     origins: Option<Origins>,
     lookup_columns: &'a [Slot],
     may_look_up_hidden_rows: bool,
     /// That of each select.
     charges: Vec<Charge>,
+    /// See [`Plan::found_by`].
+    found_by: Option<Digest>,
     /// The first column of a window's order.
     leading: Option<SortColumn>,
     /// The clock's table, if the query uses `now()`, and why it may not use it as it does.
@@ -346,7 +359,7 @@ impl Planner<'_> {
             selects, tables, constants, origins, leading, allowance, recorder, lookup_columns, ..
         } = self;
         let leading = leading.as_ref().filter(|_| id == Plan::OUTER);
-        let Choice { paths, keyed, replaced, routes, charge } = AccessPathChooser {
+        let Choice { paths, keyed, replaced, routes, charge, found_by } = AccessPathChooser {
             table,
             selects,
             tables,
@@ -361,6 +374,7 @@ impl Planner<'_> {
         .choose(id, &fixed, &varying);
         let keyed = keyed && !needs_two_rows;
         self.charges.push(charge);
+        self.found_by = self.found_by.or(found_by);
 
         for (by, keys) in paths.iter().filter(|(by, _)| by.is_whole_table()) {
             // A guard's one value names the whole table. Only as a path is that worth an arrangement.

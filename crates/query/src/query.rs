@@ -53,7 +53,8 @@ pub struct Shape {
     pub name: Option<Arc<sv_model::ShapeName>>,
     /// The related rows that it includes.
     pub relations: Vec<Related>,
-    /// Whether it is the [scope](Shape::scope) of narrowed queries, whose stream no client is sent. It has the same plan either way.
+    /// Whether it is the [scope](Shape::scope) of narrowed queries, whose stream no client is sent. Its access paths are chosen
+    /// as if a client had added a filter.
     pub is_scope: bool,
 }
 
@@ -213,6 +214,7 @@ struct Parsed {
     aggregate: Option<AggregateSyntax>,
     hash: u64,
     has_client_params: bool,
+    is_scope: bool,
     permission: Permission,
     narrowing: Option<ParsedNarrowing>,
     lookup_columns: BTreeSet<String>,
@@ -262,6 +264,7 @@ impl Query {
             aggregate: shape.grouping.as_deref().map(parse::aggregate).transpose()?,
             hash,
             has_client_params,
+            is_scope: shape.is_scope,
             permission: shape.permission,
             narrowing: (shape.narrowing.as_ref()).map(|it| ParsedNarrowing {
                 filter: of_client,
@@ -316,6 +319,10 @@ impl Query {
         self.0.has_client_params
     }
 
+    pub(crate) fn is_scope(&self) -> bool {
+        self.0.is_scope
+    }
+
     pub(crate) fn lookup_columns(&self, table: &Table) -> Result<Vec<Slot>, String> {
         let slot = |name: &String| {
             let missing = || format!("`lookup_columns` names a column that {} does not have", table.name);
@@ -348,7 +355,10 @@ impl Query {
         collations: &Collations,
         recorder: &Rc<Recorder>,
     ) -> Result<(Plan, Params), QueryError> {
-        let own = self.plan_own_rows(catalog, collations, recorder)?;
+        let mut own = self.plan_own_rows(catalog, collations, recorder)?;
+        if own.0.had_wrong_rows {
+            own.0.version = crate::digest(&(own.0.version, "rival keys"));
+        }
         own.0.check_clients_times().map_err(QueryError::about("where"))?;
         let planned = relations::plan(own, &self.0.relations, catalog, collations, recorder)?;
         match planned.0.replicated_table_beside_clock(catalog) {

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 
 use sv_expr::{Expr, Filter, NoSubqueries, Op};
-use sv_model::{Key, Row, Slot};
+use sv_model::{Key, Row, Slot, planted};
 
 use crate::narrowing::{among, conjuncts, simplest};
-use crate::{Charge, EvalError, Keys, Params, Plan, Select, SelectId, Shape, estimates};
+use crate::{AccessPath, Charge, EvalError, Keys, Params, Plan, Select, SelectId, Shape, estimates};
 
 impl Shape {
     /// The named shape that this one narrows, with every column that a client's filter may read. It is `None` unless a
@@ -58,6 +58,25 @@ impl Shape {
 impl Plan {
     pub fn outer(&self) -> &Select {
         &self.selects[Plan::OUTER]
+    }
+
+    /// Whether a narrowed query has its scope's access paths, less some keys that no row which passes its filter has. Both then
+    /// send a row under the same group. A query with a filter has them unless that gives it a key of its own, or the two were
+    /// planned with different statistics or room for arrangements.
+    pub fn has_paths_of(&self, scope: &Plan) -> bool {
+        if planted!("scope-has-rival-keys") {
+            return self.outer().paths.iter().map(|it| &it.index).eq(scope
+                .outer()
+                .paths
+                .iter()
+                .map(|it| &it.index));
+        }
+        self.found_by.is_some() && self.found_by == scope.found_by
+    }
+
+    /// Whether a list of the client's has all the keys of its one access path, in place of any that the shape gives.
+    pub fn has_clients_keys(&self) -> bool {
+        self.found_by.is_none() && !self.outer().paths.iter().any(AccessPath::is_scan)
     }
 
     /// Whether the client's filter, if there is one, is true of a row that the scope has admitted. It adds the steps that

@@ -84,6 +84,8 @@ impl Plan {
             replica,
             charge,
             is_timed_by_client: outline.is_timed_by_client,
+            found_by: None,
+            had_wrong_rows: false,
             selects: Vec::new(),
             relations: outline.relations.into_iter().map(relation).collect(),
             tables,

@@ -60,20 +60,20 @@ pub fn push_into_subqueries(shape: &mut [Expr], narrowing: &[Expr]) {
 }
 
 impl AccessPathChooser<'_> {
-    /// The better of the shape's `own` access and one by a key of the client's, with what that costs the user. The first
-    /// `of_shape` conditions are the shape's.
+    /// The better of the shape's `own` access and one by a key of the client's, with what that costs the user, and whether
+    /// it is the shape's. The first `of_shape` conditions are the shape's.
     pub(super) fn allowing_client_keys(
         &self,
         select: SelectId,
         own: Option<Access>,
         (conditions, of_shape): (&[&Expr], usize),
-    ) -> (Option<Access>, Charge) {
+    ) -> (Option<Access>, Charge, bool) {
         let is_clients = own.as_ref().is_some_and(|own| own.origin == Origin::Client);
         let own_charge = if is_clients { Charge::Bytes } else { Charge::Nothing };
         // The views that a deeper subquery's values name are loaded before its filter is tested.
         let is_deep = self.selects[select].term.as_ref().is_some_and(|term| term.parent != Plan::OUTER);
         if self.origins.is_none() || is_deep {
-            return (own, own_charge);
+            return (own, own_charge, true);
         }
         let lookups =
             Vec::from_iter(lookups::plain(conditions, self.constants).into_iter().filter_map(|it| {
@@ -92,7 +92,7 @@ impl AccessPathChooser<'_> {
             && (self.may_look_up_hidden_rows || !hides_rows(&access))
         {
             let charge = if hides_rows(&access) { Charge::Lookups(rounded) } else { Charge::Bytes };
-            return (Some(access), charge);
+            return (Some(access), charge, false);
         }
         let allowed = of_client().filter(|(access, lookup)| {
             select == Plan::OUTER
@@ -101,9 +101,9 @@ impl AccessPathChooser<'_> {
         });
         let cheapest = allowed.map(|(access, _)| access).min_by_key(|it| it.cost);
         if let Some(access) = cheapest.filter(|it| own.as_ref().is_none_or(|own| it.cost < own.cost)) {
-            return (Some(access.clone()), Charge::Bytes);
+            return (Some(access.clone()), Charge::Bytes, false);
         }
-        (own.map(|own| of_client().fold(own, |own, (_, lookup)| self.within(own, lookup))), own_charge)
+        (own.map(|own| of_client().fold(own, |own, (_, lookup)| self.within(own, lookup))), own_charge, true)
     }
 
     /// A lookup by all the columns of a unique key, of which the client chose at least one, and its number of keys,
@@ -142,7 +142,8 @@ impl AccessPathChooser<'_> {
                 )],
             };
             let replaces = parts.iter().filter_map(|it| it.1.replaces).collect();
-            Some((Access { ways, cost, replaces, origin: Origin::Client }, rounded))
+            let conditions = parts.iter().flat_map(|it| it.0.conditions.clone()).collect();
+            Some((Access { ways, cost, replaces, origin: Origin::Client, conditions }, rounded))
         })
     }
 

@@ -16,6 +16,7 @@ mod refusals;
 mod row_memos;
 mod samples;
 mod schema;
+mod scopes;
 mod seeks;
 mod sharing;
 mod spellings;

@@ -26,6 +26,7 @@ mod scan_resumes;
 mod snapshots;
 mod stalls;
 mod stories;
+mod switches;
 mod unreadable;
 mod witnesses;
 mod workers;
