@@ -27,9 +27,9 @@ A lens reads its scope's groups, but must send rows in the order of its query's 
 A plan's version may not depend on statistics, or an `ANALYZE` would cause refetches. So `paths/rivals.rs` goes by the filter's form. A query gets a new version if it has a client's filter and no window, its shape has an `OR` or reads an array or `jsonb`, and either
 
 - the shape also has a subquery on a column that the shape or the client lists, or
-- two conditions of one `AND` read the same column, and the shape has both a claim and a key that is none.
+- two conditions of one `AND` that are not negations read the same column, and the shape has both a claim and a key that is none.
 
-The first attempt lacked the last clause, and gave `(a = $1 AND a = $2) OR …` a new version for nothing.
+The first attempts gave `(a = $1 AND a = $2) OR …` and `(a = $1 AND a <> $2) OR …` a new version for nothing. The recorded streams showed both.
 
 ## What it costs
 

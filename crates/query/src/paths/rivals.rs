@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use sv_expr::{Expr, Op};
+use sv_expr::{Comparison, Expr, Op};
 
 use super::Origins;
 use crate::narrowing::{among, conjuncts};
@@ -55,7 +55,11 @@ fn may_find_a_row_twice(condition: &Expr) -> bool {
 /// Whether two conditions of one `AND`, at any depth, read the same column, and so may offer different keys for one index.
 fn has_rivals(conditions: &[&Expr]) -> bool {
     let mut readers = BTreeMap::new();
-    conditions.iter().enumerate().any(|(place, condition)| {
+    let is_negation = |condition: &Expr| match (&condition.op, &condition.arguments[..]) {
+        (Op::Not, [operand]) => !matches!(operand.op, Op::Column { .. }),
+        (op, _) => matches!(op, Op::Compare(Comparison::NotEqual, _)),
+    };
+    conditions.iter().filter(|it| !is_negation(it)).enumerate().any(|(place, condition)| {
         let mut sides = condition.arguments.iter().filter(|_| condition.op == Op::Or);
         condition.columns().into_iter().any(|(_, slot)| *readers.entry(slot).or_insert(place) != place)
             || sides.any(|side| has_rivals(&Vec::from_iter(conjuncts(side))))
