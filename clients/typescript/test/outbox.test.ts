@@ -4,7 +4,7 @@ import assert from "node:assert/strict"
 import { readFileSync } from "node:fs"
 import { test } from "node:test"
 import type { ClientOptions } from "../src/index.js"
-import { decode, encode } from "../src/writes/saved.js"
+import { decode, encode } from "../src/writes/encoding.js"
 import type { SentWrite } from "../src/writes.js"
 import { knownIssue, sign } from "./helpers.js"
 import { scriptWith } from "./model/browser.js"
@@ -140,7 +140,7 @@ for (const [claim, isReported] of [
     const organizationClaims = [{ claim, optional: true }]
     const page = await writeOffline(api, api.open({ ...ADA, org_id: "acme", sid: 1 }, {}, { organizationClaims }))
     assert.match(`${page.told}`, isReported ? /^TypeError: .*orgId.* It has \/org_id$/ : /^$/)
-    page.become({ ...ADA, org_id: "rival", sid: 2 })
+    page.become({ ...ADA, org_id: "rival", sid: 2, role: "admin" })
     await goOnline(api, [])
     assert.deepEqual(heldIn(page), ["1 organization /org_id"])
     assert.match(`${page.told}`, RegExp(`names ${claim}, .*misspelt`))
@@ -1138,6 +1138,7 @@ story("writes go on in every tab when the engine no longer refuses the query of 
   second!.write()
   await goOnline(api, [])
   assert.deepEqual([`${second!.writes.error}`, first!.told.length], ["QueryError: 400 no such table", 1])
+  assert.match(`${heldIn(second!)} ${second!.writes.held[0]?.message}`, /^1 failing .*no such table/)
   isMissing = false
   await goOnline(api, [1])
 })
@@ -1169,6 +1170,23 @@ for (const format of [1, 2]) {
     )
   })
 }
+
+story("what `abec9e5b` saved is delivered once, each write as its author and in its organization", async (api) => {
+  const recorded = JSON.parse(readFileSync(new URL("recorded/outbox-abec9e5b.json", import.meta.url), "utf8"))
+  for (const [owner, head] of Object.entries<string>(recorded))
+    api.browser.records.byOwner.set(owner, new Map([["head", head]]))
+  const session = { ...ADA, role: "admin", nonce: "b", hash: 2, iat: Math.floor(Date.now() / 1000) + 60 }
+  const page = api.open({ ...session, company: "acme" })
+  // The second is cancelled.
+  await goOnline(api, [1, 3])
+  assert.deepEqual(heldIn(page), ["4 organization /company"])
+  page.become({ ...session, company: "rival" })
+  await goOnline(api, [1, 3, 4])
+  api.open({ ...BEN, iat: session.iat }, { user: () => 7 }, { author: () => "ben" })
+  await goOnline(api, [1, 3, 4, 5])
+  const applied = api.applied.map(({ sub, company }) => `${sub} ${company}`)
+  assert.deepEqual([applied, api.stored], [["ada acme", "ada acme", "ada rival", "ben undefined"], []])
+})
 
 /** Saves the write of this mark as the build of format 1 did. */
 function saveInFormat1({ browser }: Delivery, urlAndIdentity: string, mark: number, user = '[null,"ada"]') {

@@ -47,7 +47,7 @@ function App() {
 }
 
 function Header() {
-  const [status, { pending, error }] = [useStatus(), useWrites(writes)]
+  const [status, { pending, held, error }] = [useStatus(), useWrites(writes)]
   const users = useQuery("users")
   const isSwitchedOff = useSyncExternalStore(onSwitch, isOffline)
   const [refusals, setRefusals] = useState<string[]>([])
@@ -58,6 +58,7 @@ function Header() {
       <p>Drag a card, or open it. Join or leave a team. Go offline, keep working, and reload.</p>
       {refusals.length > 0 && <button role="alert" onClick={() => setRefusals([])}>{refusals.map((text) => `Undone: ${text}`).join("\n")}</button>}
       {error && !isSwitchedOff && <span role="alert">Not sent yet: {error.message}</span>}
+      {!isSwitchedOff && held.map((write) => <button key={write.id} onClick={() => writes.cancel(write.id)}>Discard {describe(write)}</button>)}
       <output className={status}>{status}{pending.length > 0 && `, ${pending.length} to send`}</output>
       <label><input type="checkbox" checked={isSwitchedOff} onChange={({ target }) => setOffline(target.checked)} /> Go offline</label>
       <a href={`${url}/status`} target="_blank" rel="noopener">Engine</a>

@@ -1,4 +1,4 @@
-import { ClientProvider, useInfiniteQuery, useQuery } from "@sharedview/client/react"
+import { ClientProvider, useInfiniteQuery, useQuery, useWrites } from "@sharedview/client/react"
 import { StrictMode } from "react"
 import { createRoot } from "react-dom/client"
 import { client, session, setSession, signIn, writes } from "./sync.js"
@@ -60,12 +60,20 @@ function Lists() {
   )
 }
 
+/** A write that keeps failing is never thrown away, and later ones wait for it, so the user must be able to give it up. */
+function HeldWrites() {
+  return useWrites(writes).held.map(({ id, message }) => (
+    <p key={id} role="alert">{message} <button onClick={() => writes.cancel(id)}>Discard</button></p>
+  ))
+}
+
 function App() {
   if (!session) return <Field label="Sign in as" onEnter={signIn} />
   return (
     <ClientProvider client={client}>
       <h1>Hello, {session.user}</h1>
       <button onClick={() => setSession(null)}>Sign out</button>
+      <HeldWrites />
       <Lists />
     </ClientProvider>
   )

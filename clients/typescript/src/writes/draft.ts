@@ -5,21 +5,11 @@ import type { QueryKey, RowKey, Table, TextRow } from "../delta.js"
 import type { Result, State } from "../state.js"
 import { print, reader } from "../values.js"
 import { type Definition, definitionOf, scopeOf } from "./definition.js"
+import type { GuessedRow } from "./guessed.js"
 import { type Kin, kinOf } from "./kin.js"
 import { printed } from "./printing.js"
 import type { Columns } from "./sql.js"
 import { uncounted } from "./totals.js"
-
-export interface GuessedRow {
-  readonly table: Table
-  readonly columns: Columns
-  readonly before?: TextRow
-  after?: TextRow
-  /** The scopes that are known to have the row, since a query of theirs holds it or a guess has inserted it there. */
-  readonly scopes: Set<string>
-  /** The row as the engine last sent it, and the scopes and conditions of the queries that it was sent to. */
-  readonly sent?: { text: TextRow; scopes: ReadonlySet<string>; conditions: ReadonlySet<string> }
-}
 
 /** What an earlier draft hands on, so that a row outlasts the write that takes it out of a query while another is pending. */
 export interface Legacy {
@@ -32,9 +22,6 @@ export interface Legacy {
 
 /** By aggregate, the sort key of each group that it has had. Nothing else says where a group of an enum belongs. */
 type SortKeys = ReadonlyMap<QueryKey, ReadonlyMap<RowKey, string>>
-
-/** How a result differs from the engine's. A row that is `undefined` has left it. */
-export type Differences = Map<RowKey, { table: Table; text: TextRow } | undefined>
 
 export class Draft {
   readonly rows = new Map<RowKey, GuessedRow>()

@@ -12,6 +12,7 @@ import { isOld, type Writers } from "./writers.js"
 const UNKNOWN = "a saved write waits to be released or cancelled, since nothing shows whose it is"
 const OVERTAKEN =
   "a saved write waits to be released or cancelled, since later ones were sent while a store could not be read"
+const NO_WRITERS = "no write is sent until the query of the writers works"
 const OLD =
   "a saved write waits to be released or cancelled, since it is about 90 days old or more by this device's clock, " +
   "and there is no record of whether it has been applied"
@@ -98,6 +99,9 @@ export class Holds {
       const hold = barrier?.reason ? barrier : (this.forgotten(entry) ?? this.#failing(entry))
       if (hold) holds.set(entry, hold)
     }
+    const [first, { blockage }] = [entries.find((it) => !this.outbox.isCancelled(it)), this.writers]
+    if (first && blockage && !holds.has(first))
+      holds.set(first, new Hold(`${NO_WRITERS}: ${blockage.message}`, true, "failing"))
     for (const entry of this.unclaimed()) holds.set(entry, new Hold(UNKNOWN, false, "unknown"))
     return holds
   }

@@ -1,7 +1,7 @@
 // Whether a guessed row passes a query's filter.
 
 import type { TextRow } from "../delta.js"
-import type { GuessedRow } from "./draft.js"
+import type { GuessedRow } from "./guessed.js"
 import type { Filter } from "./sql.js"
 
 /**

@@ -10,6 +10,10 @@ import { ownerOfClaims } from "./saved.js"
 
 type Declared = WritesOptions<unknown>["organizationClaims"]
 
+/** OpenID Connect and OAuth define these, as they do the volatile ones, so no misspelt name of an organization can mean one. */
+const STANDARD =
+  /^\/(((given|family|middle)_|nick|preferred_user)?name|(email|phone_number)(_verified)?|picture|locale|zoneinfo|updated_at|a[cm]r|scope|roles?)$/
+
 /** Throws unless the app has given the option `organizationClaims`, in a form that can be right. */
 export function checkClaims(declared: Declared) {
   if (declared === undefined) {
@@ -78,8 +82,7 @@ export class Organizations {
     const [claims, [unseen]] = [this.certain(author, present), this.#unseen(author, present)]
     if (claims.length > 0 || !unseen) return { claims }
     return {
-      // OpenID Connect defines the volatile claims, so no app can mean an organization by them.
-      claims: this.#others(author, present).filter((path) => !isVolatile(path.slice(1))),
+      claims: this.#others(author, present).filter((path) => !isVolatile(path.slice(1)) && !STANDARD.test(path)),
       doubt: `\`organizationClaims\` names ${unseen.name}, which no token on this device has had, so it may be misspelt`,
     }
   }

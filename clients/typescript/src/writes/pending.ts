@@ -301,9 +301,9 @@ export class PendingWrites implements Writes, Overlay {
   }
 
   notify() {
-    const [snapshot, { error }] = [this.#describe(), this.#writers]
-    // Nothing else would tell a developer why no write goes. A denial only means that nobody is signed in.
-    if (error && !("status" in error && error.status === 401)) this.#reportOnce(error, error)
+    const [snapshot, { blockage }] = [this.#describe(), this.#writers]
+    // Nothing else would tell a developer why no write goes.
+    if (blockage) this.#reportOnce(blockage, blockage)
     if (snapshot !== this.#told) {
       this.#told = snapshot
       if (this.#listeners.size > 0) this.parts.host.call(this.#listeners, this.snapshot)
@@ -493,7 +493,8 @@ export class PendingWrites implements Writes, Overlay {
     const told = new Set(Array.from(this.#held.values(), ({ reason }) => reason))
     for (const [entry, hold] of held) {
       const isAwaited = this.#present.hold(entry)?.reason === hold.reason
-      if (!told.has(hold.reason) && (hold.reason === "unknown" || !isAwaited)) this.parts.report(hold)
+      const isTold = told.has(hold.reason) || (hold.reason === "failing" && this.#writers.blockage)
+      if (!isTold && (hold.reason === "unknown" || !isAwaited)) this.parts.report(hold)
       told.add(hold.reason)
     }
     this.#held = held

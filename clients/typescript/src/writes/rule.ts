@@ -2,7 +2,7 @@
 
 import type { Rule, TextRow } from "../delta.js"
 import { areEqual } from "./comparing.js"
-import type { GuessedRow } from "./draft.js"
+import type { GuessedRow } from "./guessed.js"
 import { type Filter, filterOf } from "./sql.js"
 
 /** Which guessed rows a named shape has, before a query narrows it. */

@@ -1,12 +1,8 @@
 // The records that hold pending writes. ../device/README.md specifies them.
 
-import { sealed } from "../device/format.js"
 import { WRITES } from "../device/records.js"
 import type { Packed } from "./args.js"
 import type { Author } from "./author.js"
-import { fromFormat1 } from "./earlier-formats.js"
-
-const FORMAT = 2
 
 /** The `url` of the client, and that of `createWrites` unless it has a `send`. */
 export interface Server {
@@ -86,14 +82,3 @@ export const ownerOfClaims = (url: string): string => `${WRITES}${url} claims`
 /** Whether the owner has writes or cancellations. */
 export const isQueued = (owner: string): boolean =>
   owner.startsWith(WRITES) && !/ (floor|author|claims|copy)$/.test(owner)
-
-export const encode = (saved: Saved): string => sealed(JSON.stringify({ ...saved, format: FORMAT }))
-
-/** Returns nothing for a record of a later build, and throws if the record is damaged. */
-export function decode(owner: string, text: string): Saved | undefined {
-  const json = text.slice(text.indexOf(" ") + 1)
-  const isSealed = text === sealed(json)
-  const content = JSON.parse(isSealed ? json : text)
-  if (content.format > FORMAT) return
-  return isSealed ? content : fromFormat1(owner, content)
-}

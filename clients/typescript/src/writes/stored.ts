@@ -2,7 +2,8 @@
 // any tab has done since the last list. Each record is read by itself, so one that is lost takes no other with it.
 
 import { erase, HEAD, type Records, Timeout, WRITES } from "../device/records.js"
-import { cancelledIn, decode, encode, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
+import { decode, encode } from "./encoding.js"
+import { cancelledIn, isQueued, ownerOf, type Saved, timeIn } from "./saved.js"
 
 /** Each call has a time limit, which includes its wait behind the others. */
 const CALLS_AT_ONCE = 16

@@ -6,7 +6,7 @@ import type { Sum } from "../protocol.js"
 import { isOnlySpelling } from "../spellings.js"
 import type { Result, State } from "../state.js"
 import type { Definition } from "./definition.js"
-import type { Differences, Draft, GuessedRow } from "./draft.js"
+import type { Differences, Drafted, GuessedRow } from "./guessed.js"
 import { matches } from "./matching.js"
 import { type Columns, nameIn, type Order, split, testOf, tokensOf } from "./sql.js"
 
@@ -17,7 +17,7 @@ export function totalsOf(
   key: QueryKey,
   result: Result,
   definition: Definition,
-  draft: Draft,
+  draft: Drafted,
   state: State,
 ): Differences {
   const { primaryKey, grouping } = definition
@@ -52,7 +52,7 @@ export function totalsOf(
  * An aggregate's columns, with the collations that order its groups. Only the table's columns say which those are, and a
  * node that lacks one orders by bytes. So English counts as unknown, where only what it shares with bytes is assumed.
  */
-export function groupColumnsOf({ saved }: Result, { name }: Definition, draft: Draft): Columns {
+export function groupColumnsOf({ saved }: Result, { name }: Definition, draft: Drafted): Columns {
   const columns = saved.columns.map((column) => {
     const { collation } = draft.columnsOf(name).get(column.name) ?? { collation: "only Postgres knows" }
     return { ...column, collation: collation === "en" ? undefined : collation }
@@ -61,7 +61,7 @@ export function groupColumnsOf({ saved }: Result, { name }: Definition, draft: D
 }
 
 /** Groups that the client cannot compare, such as an enum's, are in the order in which the engine has had them. */
-export function groupOrderOf(query: QueryKey, { order, primaryKey }: Definition, draft: Draft): Order {
+export function groupOrderOf(query: QueryKey, { order, primaryKey }: Definition, draft: Drafted): Order {
   const sortKeyOf = (row: TextRow) =>
     draft.sortKeys.get(query)?.get(`${query} ${JSON.stringify(primaryKey.map((name) => row[name]))}`)
   return (first, second, columns) => {
@@ -101,7 +101,7 @@ function termsOf(
   query: QueryKey,
   result: Result,
   definition: Definition,
-  draft: Draft,
+  draft: Drafted,
   state: State,
 ): Map<string, Term[]> {
   const [{ members, saved }, { shape, filter, primaryKey }] = [result, definition]

@@ -53,6 +53,12 @@ export class Writers {
     return COLUMNS.every((name) => columns.some((it) => it.name === name)) ? undefined : this.#malformed
   }
 
+  /** The `error`, unless it only means that nobody is signed in. */
+  get blockage(): Error | undefined {
+    const { error } = this
+    return error && "status" in error && error.status === 401 ? undefined : error
+  }
+
   /** Whether the engine chooses the rows by a token, which a gateway may have added. */
   get areNamed(): boolean {
     return typeof this.definition === "string"
