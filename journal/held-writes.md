@@ -1,5 +1,7 @@
 # Held writes
 
+[One rule for writes](one-rule-for-writes.md) has since replaced the engine's list of claims, and changed how an unreadable store is passed.
+
 ## The problem
 
 A saved write must not be applied in another organization than it was made in, and the API often takes that from the token. `e2cbe868` had a list of the claims that name an organization, and [misfiled writes](bugs/write-lands-in-another-company.md). `4bf6f264` had a list of those that do not, and [held writes for good](bugs/renewed-token-holds-saved-writes-for-good.md). To a client, `clinic` and `refreshTokenHash1` look alike, so no list can be right.

@@ -1,6 +1,6 @@
 # A claim that only the API reads misfiles a write
 
-This is open.
+This is fixed: see [the last section](#fix). The proof below shows only that the client cannot guess.
 
 ## How it shows
 
@@ -16,4 +16,8 @@ The choice is therefore which app must act. Requiring the option of all would st
 
 ## Test
 
-In `clients/typescript/test/outbox.test.ts`: "a write stays in its organization if only the API goes by that claim", which is expected to fail.
+In `clients/typescript/test/outbox.test.ts`: "a write stays in its organization if only the API goes by that claim", which was expected to fail.
+
+## Fix
+
+A model's review of saved writes at `abec9e5b` showed it again, with `outbox/claim-that-only-the-api-reads-misfiles-a-write`. `createWrites` now throws without `organizationClaims`, so every app must add one line. [The design](../one-rule-for-writes.md#organizations) has the rest. The test is now "a client cannot write until the app has said which claims name an organization".

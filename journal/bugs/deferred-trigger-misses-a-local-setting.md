@@ -27,3 +27,13 @@ A handler with two transactions in a row must be rewritten, even if it sets noth
 ## Tests
 
 In `clients/typescript/test/live/guesses.test.ts`: "no statement follows a handler's own COMMIT, since it would have that transaction's local settings", and the two after it. They replace the tests of `locals.ts`. Five others went on after a commit only by the way, and now nest their transactions or roll back first.
+
+## That fix blocked handlers with two transactions
+
+A model's review of saved writes at `abec9e5b` showed that such a handler was retried for ever (`outbox/second-transaction-of-a-handler-blocks-all-writes`). It had worked at `4bf6f264`.
+
+Statements may follow a `COMMIT` again. `writes/locals.ts` is back, and also takes settings' names from the source of the database's functions. If a setting must be put back, `SET CONSTRAINTS ALL IMMEDIATE` first runs the deferred triggers, and the constraints that begin deferred are then deferred again by name, from the catalog. If none must, nothing is done, so a handler that sets nothing behaves as it did at `4bf6f264`. `RESET ALL` would have needed no names, but it also drops the settings of the pool's connection, for good.
+
+It costs one more statement before each of a handler's outermost transactions, and one after each that something follows. A setting whose name is computed in SQL still outlasts its transaction.
+
+The tests are "a handler goes on after its own COMMIT, without that transaction's local settings", and the three after it.

@@ -43,3 +43,11 @@ In `clients/typescript/test/live/guesses.test.ts`: "a handler's ROLLBACK neither
 ## Second reading
 
 A handler of `e2cbe868` was not allowed to end a transaction and could not change its level, so none that worked is run twice or retried. Another model found that [a second run got changed arguments](second-run-gets-changed-arguments.md), and that [a local setting outlasted a `COMMIT`](set-local-outlasts-a-handlers-commit.md). "A handler can go on after it rolls back a transaction that has waited" is expected to fail.
+
+## A transaction that has waited
+
+A model's review of saved writes at `abec9e5b` showed that one `await` of a hash blocked a user for ever (`outbox/rollback-in-a-handler-blocks-all-writes`).
+
+The reasoning above also works backwards: if a statement's result has woken the code that sends the `ROLLBACK`, that statement is of the same branch. So a transaction may wait at one place. Only statements between two waits are still in doubt, and then the write is [held with that reason](../one-rule-for-writes.md). Following promises with Node's hooks could settle those too, and would slow every promise in the API's process.
+
+"A handler can go on after it rolls back a transaction that has waited" now passes, and the same with two waits is expected to fail. One older case demanded a failure for a statement that the transaction itself had awaited just before its `ROLLBACK`. That is this bug, so the case now waits once more.

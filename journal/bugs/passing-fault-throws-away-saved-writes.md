@@ -21,3 +21,11 @@ Each refusal without that field takes about 9 s.
 ## Test
 
 In `clients/typescript/test/outbox.test.ts`: "a 403 with no `refusal` refuses a write only if it lasts".
+
+## Faults that lasted a little longer
+
+A model's review of saved writes at `abec9e5b` lost a write to a firewall's 403 in 9 s (`outbox/firewalls-passing-403-throws-away-a-saved-write`), and twenty to a partition that was missing for 5 s (`outbox/missing-partition-throws-away-saved-writes`). Twelve 4xx answers counted as a refusal, and so did every error of the classes 22 and 23. A new `NOT NULL` column, a late enum label and a sequence that had run out or was behind did the same.
+
+[One rule](../one-rule-for-writes.md) now holds all of these. A policy, a plain `RAISE` and a bare 4xx no longer refuse a write, so an app that relied on those must throw a `Refusal`, or let its user cancel. A `Refusal` from a second copy of the package, which was retried for ever, is now known by its name.
+
+The tests are "a gateway's 403 holds a write if it lasts" in `clients/typescript/test/outbox.test.ts`, and the first three in `clients/typescript/test/live/delivery.test.ts`.

@@ -21,3 +21,7 @@ An app that moves its API must keep the former address working, or its users' wr
 ## Tests
 
 They are in `clients/typescript/test`. `outbox.test.ts`: "a write goes to the `url` for which it was made, and can be cancelled if that is gone".
+
+## An API that has moved
+
+A write for a `url` that was gone blocked later ones in silence. It is now held after 10 s, and a release sends it to the present `url`. The test, in `clients/typescript/test/outbox.test.ts`, is "a write whose `url` has moved is held, and goes to the present one when it is released".

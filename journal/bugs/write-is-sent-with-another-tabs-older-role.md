@@ -21,3 +21,7 @@ If the tab that made the write has closed, it and later writes wait until the ot
 ## Test
 
 In `clients/typescript/test/outbox.test.ts`: "a tab with an older token sends another tab's write only if it has the same rights".
+
+## Tokens with no `iat`
+
+Their `exp` is now compared. A write that has waited 10 s for a newer token is held, and can be released, since a shorter lifetime can make a newer token look older. A token with neither claim is still not checked. The test, in `clients/typescript/test/outbox.test.ts`, is "a tab whose token has an older exp sends another tab's write only if it has the same rights".

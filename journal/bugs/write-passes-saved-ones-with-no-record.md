@@ -23,3 +23,13 @@ While the engine is down, a write waits for it if one of the user's devices has 
 ## Tests
 
 In `clients/typescript/test/outbox.test.ts`: "a tab that sends a closed tab's write without the store records that it may pass saved ones", "a saved write that is sent while an earlier one cannot be read is not overwritten by that", and the test of a failing `owners` "by a fast clock".
+
+## Three more ways
+
+A model's review of saved writes at `abec9e5b` showed two, and suspected the third.
+
+- A fallback page answered 200 to the `overtaking` row, so it was never recorded (`outbox/stray-200-lets-an-old-write-overwrite-a-newer-one`). The client now waits until it sees the row. So with an unreadable store it sends nothing while the engine is down.
+- An earlier API ignored `madeAt` (`outbox/earlier-api-applies-an-old-write-over-a-newer-one`). The request now [fails closed](../one-rule-for-writes.md#no-old-write-over-a-newer-one).
+- A tab that woke took itself for live, and sent no `madeAt`. That now goes with every write that is over 5 s old, which costs the API one more statement for each.
+
+The tests are "a saved write is not applied over one that has passed it" and "a tab that wakes does not apply its write over a later one".

@@ -21,3 +21,7 @@ Each such write delays the user's later ones by 30 s. If the API's own role lack
 ## Test
 
 In `clients/typescript/test/live/delivery.test.ts`: "a missing privilege refuses a write once it has lasted for 10 requests and 30 s".
+
+## That fix threw saved writes away
+
+A model's review of saved writes at `abec9e5b` revoked a privilege for 100 s, and three of five saved writes were refused (`outbox/late-grant-throws-away-saved-writes`). The count of denials is deleted. A denial [holds the write](../one-rule-for-writes.md), with Postgres's message, so later writes wait until the app cancels it. The test, in `clients/typescript/test/live/delivery.test.ts`, is "any other failure keeps a write, and its row says why".

@@ -21,3 +21,7 @@ One more read of the store at each start. If the user has also made no write in 
 ## Tests
 
 They are in `clients/typescript/test`. `outbox.test.ts`: "a write that was saved while the clock was a year behind is delivered".
+
+## A first write
+
+A model's review of saved writes at `abec9e5b` showed the limit above with `outbox/wrong-clock-throws-away-a-first-write`. No write is now taken for older than its token's `iat`, and one that still seems too old is held as `old`, and not refused. Later writes wait for it, where they used to go. The tests begin "a first write by a clock that is a year behind".

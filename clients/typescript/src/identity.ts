@@ -50,6 +50,8 @@ export function names(user: string, subject = ""): boolean {
   return text === subject || (/\D/.test(subject) && inParts(text).includes(inParts(subject)))
 }
 
+export const namesSubject = (user: string, token: Text): boolean => names(user, subjectIn(claimsOf(token)))
+
 /**
  * All that rows can depend on, since a shape may filter by any claim. It is the same for a token that was only renewed.
  * Stores have rows under this name, so it always has four of the renewed claims.

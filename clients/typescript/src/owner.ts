@@ -6,7 +6,7 @@
 // confirms them soon. Every state carries a label, so these rules also hold for rows that come from a store or a server.
 
 import type { Label, ResumeToken } from "./delta.js"
-import { claimsOf, hasSubject, names, rightsOf, subjectIn } from "./identity.js"
+import { claimsOf, hasSubject, rightsOf } from "./identity.js"
 
 /** The account of an app whose `user` says that nobody is signed in, or cannot say. */
 export const NOBODY = "user null"
@@ -35,6 +35,8 @@ export interface Sight {
   privateName: string
   /** Whether somebody else may have signed in since the identity was taken, as the token has failed or has taken long. */
   isLate: boolean
+  /** Only a device's store needs a holder, so it brings this, and other apps need not bundle it. */
+  namesSubject?(user: string, token: string | undefined): boolean
 }
 
 export interface Verdict {
@@ -82,9 +84,9 @@ export function judge(former: Owner, sight: Sight): Verdict {
 export const nameIn = (account = ""): string | undefined => /^user (.*)/s.exec(account)?.[1]
 
 /** The first token names the holder. A late one counts only if the app's `user` has its `sub`. */
-function holderIn({ account, user, token, isLate }: Sight): string | undefined {
+function holderIn({ account, user, token, isLate, namesSubject }: Sight): string | undefined {
   const name = nameIn(account)
-  return user && (!name || !isLate || names(name, subjectIn(claimsOf(token.text)))) ? user : undefined
+  return user && (!name || !isLate || namesSubject?.(name, token.text)) ? user : undefined
 }
 
 /** It changes with the person, and not with their organization, unless nothing tells the two apart. */

@@ -144,7 +144,16 @@ export class Ownership {
     const { token } = this.#client
     const tenure = this.#tenure
     const isLate = !!tenure && (token.misses > tenure.misses || Date.now() - tenure.since > PROMPT_TIME)
-    const sight = { account, user, token, isPersonal: this.#isPersonal, privateName: this.#privateName, isLate }
+    const { namesSubject } = Object(this.#client.options.store)
+    const sight = {
+      namesSubject,
+      account,
+      user,
+      token,
+      isPersonal: this.#isPersonal,
+      privateName: this.#privateName,
+      isLate,
+    }
     const verdict = judge(this.#owner, sight)
     this.#owner = verdict.owner
     if (verdict.identity === "user") this.#beginTenure()

@@ -171,7 +171,8 @@ const underLastingFaults = (delivery: Delivery, world: World) => writeAtRandom(d
 test("so it is while faults last, and writes are held", async () => {
   const script = await scriptWith()
   reasons.clear()
-  for (const seed of seeds.slice(0, COUNT)) {
+  // In these, a tab that has given up its store knows only some of the saved writes.
+  for (const seed of [...seeds.slice(0, COUNT), 89, 184, 301]) {
     const failed = (cause: unknown) => Promise.reject(new Error(`seed ${seed} failed`, { cause }))
     await deliver(seed, script, underLastingFaults).catch(failed)
   }

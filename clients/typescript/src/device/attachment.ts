@@ -6,6 +6,7 @@ import type { ClientParts, Publication, UserStore } from "../parts.js"
 import type { DeviceStore as Opaque } from "../store.js"
 
 export interface DeviceStore extends Opaque {
+  namesSubject(user: string, token: string | undefined): boolean
   attach(client: ClientParts): Attachment
 }
 

@@ -3,7 +3,7 @@
 
 import { compareRows } from "../comparison.js"
 import type { QueryKey } from "../delta.js"
-import { claimsOf } from "../identity.js"
+import { claimsOf, namesSubject } from "../identity.js"
 import { isPersonal, isProxied, urlOf } from "../keys.js"
 import { NOBODY, type Verdict } from "../owner.js"
 import type { ClientParts, Publication } from "../parts.js"
@@ -40,7 +40,7 @@ export function keep(records: Records, options: DeviceStoreOptions, tabs?: Devic
   const { maxSize = 50_000_000 } = options
   if (!(maxSize >= 0)) throw new TypeError("`maxSize` must be a number of characters")
   const device = { records: withTimeLimits(records), maxSize, tabs }
-  return { device, compare: compareRows, attach: (client) => new Keeper(client, device) }
+  return { device, compare: compareRows, namesSubject, attach: (client) => new Keeper(client, device) }
 }
 
 class Keeper implements Attachment {
