@@ -26,3 +26,7 @@ Purging at once would cost a page fault for each page of each large buffer, alwa
 ## Tests
 
 `a_node_takes_new_queries_again_after_a_transaction_that_has_filled_its_memory` and `a_process_that_never_shrinks_takes_queries_in_place_of_those_that_end`.
+
+## Later
+
+The cap of seven eighths meant that [nothing uncharged could fill a node](memory-flag-bounded-little.md). It now holds only [while the process does not grow](../memory-of-a-process.md#what-nobody-charges).

@@ -275,7 +275,7 @@ impl Engine {
             .with(Part::Constants, self.worker.subscriptions.constant_bytes())
             .with(Part::Views, views.bytes())
             .with(Part::PrivateViews, views.private.bytes())
-            .with(Part::Watches, self.tasks.related.watch_bytes())
+            .with(Part::Watches, self.tasks.related.bytes())
             .with(Part::History, views.history_bytes())
             .with(Part::Buffer, self.buffered_bytes())
             .with(Part::Orders, views.orders.bytes().max(views.private_orders.bytes()))
@@ -303,11 +303,13 @@ impl Engine {
         let (limits, [subscriptions, constant_bytes, view_bytes]) = (&tuning.limits, self.usage_of_node());
         Statistics {
             subscriptions: self.worker.subscriptions.count(),
+            plans: self.shared().plans.count(),
             views: views.count(),
             view_bytes: views.bytes() + views.private.bytes(),
             related_bytes: views.orders.bytes()
                 + views.private_orders.bytes()
                 + views.shortcuts.bytes()
+                + self.tasks.related.bytes()
                 + oversized.bytes(),
             dropped_view_bytes: views.dropped_bytes(),
             view_history_bytes: views.history_bytes(),

@@ -210,6 +210,8 @@ pub enum Reason {
     NoRoomForViews,
     /// The user's other filters by related rows have taken their share of the room for views.
     UserHasTooManyViews,
+    /// The user's other queries with relations have taken their share of the memory for those.
+    UserHasTooManyRelatedRows,
     /// The subqueries have changed so much since the client's offset that starting afresh is cheaper.
     TooFarBehind,
     /// The store took longer than a lease, several times over.
@@ -240,7 +242,7 @@ impl Reason {
             Reason::NotHydrated => "not_hydrated",
             Reason::InconsistentWindow => "inconsistent_window",
             Reason::FilterFailed(_) | Reason::WindowTooLarge | Reason::TooManyRelatedRows => "filter_failed",
-            Reason::RelatedRowsTooLarge => "out_of_memory",
+            Reason::RelatedRowsTooLarge | Reason::UserHasTooManyRelatedRows => "out_of_memory",
             _ => "read_failed",
         }
     }
@@ -281,6 +283,7 @@ pub struct Identity {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Statistics {
     pub subscriptions: usize,
+    pub plans: usize,
     pub views: usize,
     pub view_bytes: usize,
     /// What is kept about groups of related rows, beside their views.

@@ -59,6 +59,10 @@ impl Plans {
         self.entries.get(id).map(|entry| &entry.plan)
     }
 
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn subscriptions_of(&self, id: PlanId) -> usize {
         self.entries.get(id).map_or(0, |entry| entry.count)
     }

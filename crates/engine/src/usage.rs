@@ -2,7 +2,8 @@
 //!
 //! Each engine is told now and then what the others take, and may have the rest. So one engine can
 //! have all of a limit, if it is the only one that needs it. What an engine can give back, it gives back until each of the
-//! others could have an equal share.
+//! others could have an equal share. While the process is short of memory, an engine is also told [the most](Usage::with_most)
+//! that it may have of a part.
 
 use std::ops::Index;
 
@@ -30,19 +31,36 @@ pub enum Part {
 }
 
 /// How much some engines take of each limit.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Usage([usize; Part::Tails as usize + 1]);
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Usage {
+    amounts: [usize; PARTS],
+    most: [usize; PARTS],
+}
+
+const PARTS: usize = Part::Tails as usize + 1;
+
+impl Default for Usage {
+    fn default() -> Usage {
+        Usage { amounts: [0; PARTS], most: [usize::MAX; PARTS] }
+    }
+}
 
 impl Usage {
     pub fn with(mut self, part: Part, amount: usize) -> Usage {
-        self.0[part as usize] = amount;
+        self.amounts[part as usize] = amount;
+        self
+    }
+
+    /// Has these engines [leave](Usage::leaves) no more than this of a part, whatever its limit.
+    pub fn with_most(mut self, part: Part, amount: usize) -> Usage {
+        self.most[part as usize] = amount;
         self
     }
 
     /// How much of a limit these engines leave for one more.
     pub fn leaves(&self, part: Part, limit: usize) -> usize {
         let own_share = if part >= Part::History { limit / (self[Part::Engines] + 1) } else { 0 };
-        limit.saturating_sub(self[part]).max(own_share)
+        limit.saturating_sub(self[part]).max(own_share).min(self.most[part as usize])
     }
 }
 
@@ -50,13 +68,16 @@ impl Index<Part> for Usage {
     type Output = usize;
 
     fn index(&self, part: Part) -> &usize {
-        &self.0[part as usize]
+        &self.amounts[part as usize]
     }
 }
 
 impl std::iter::Sum for Usage {
     fn sum<I: Iterator<Item = Usage>>(all: I) -> Usage {
-        all.fold(Usage::default(), |sum, one| Usage(std::array::from_fn(|at| sum.0[at] + one.0[at])))
+        all.fold(Usage::default(), |sum, one| Usage {
+            amounts: std::array::from_fn(|at| sum.amounts[at] + one.amounts[at]),
+            ..sum
+        })
     }
 }
 

@@ -115,6 +115,7 @@ fn config() -> Config {
         page_timeout: long,
         max_connections: 1 << 20,
         anonymous_bytes: 1 << 20,
+        account: sv_http::Account::new(8 << 30),
         first_sync_bytes: 64 << 20,
         page_bytes: 1 << 20,
         cache_max_age: Duration::ZERO,

@@ -49,7 +49,7 @@ pub struct NodeMemory {
 impl NodeMemory {
     pub fn new(config: &Config) -> Arc<NodeMemory> {
         let offset_ages = OffsetAges::open(config.offset_ages_file.clone());
-        let pages = PageMemory::new(config.first_sync_bytes, config.page_bytes);
+        let pages = PageMemory::new(config);
         let (quotas, terms, crossings) = (Quotas::new(), Terms::default(), Crossings::default());
         Arc::new(NodeMemory { offset_ages, quotas, began: Instant::now(), terms, crossings, pages })
     }
@@ -239,6 +239,14 @@ impl Admission {
             Err(refusal) => Err(refusal.into()),
         }
     }
+}
+
+/// Has a query's related rows count towards its user's share of memory, however its client begins.
+pub fn with_payer(mut subscription: Subscription, grant: Option<&Grant>) -> Subscription {
+    if let Some(grant) = grant.filter(|_| !subscription.plan().relations.is_empty()) {
+        subscription.act_for(grant.user.number);
+    }
+    subscription
 }
 
 /// Orders a refetch unless the witness shows that the client's position is one of this history. A restore from a memory

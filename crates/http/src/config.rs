@@ -3,8 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use sv_limits::Account;
+
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The process's memory.
+    pub account: Account,
     /// How long a long poll is held, and roughly how often an idle stream is sent the frontier.
     pub heartbeat: Duration,
     /// The longest that a channel is silent. Its client takes a longer silence for a dead node.

@@ -56,6 +56,7 @@ pub use server::listener::Server;
 pub use server::local::LocalServer;
 pub use server::status::{StatusError, fetch_insight, fetch_status};
 pub use stream::handle::{parse as parse_handle, text as handle_text};
+pub use sv_limits::Account;
 pub use top::{Inquiry, Insight, Wait};
 pub use transport::socket::{Tls, TlsError, listen};
 pub use upstream::Upstream;

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::access::quota::Meter;
 use crate::access::quota::User;
+use crate::config::Config;
 use crate::detached::detach;
 use crate::shared_rows::{SharedRows, are_worth_sharing};
 use crate::stream::framer::{Framer, PIECE_BYTES};
@@ -55,12 +56,13 @@ pub struct PageMemory {
 }
 
 impl PageMemory {
-    pub fn new(total_bytes: usize, page_bytes: usize) -> Arc<PageMemory> {
+    pub fn new(config: &Config) -> Arc<PageMemory> {
+        let (total_bytes, page_bytes) = (config.first_sync_bytes, config.page_bytes);
         Arc::new(PageMemory {
             free: Arc::new(Semaphore::new(total_bytes)),
             page_bytes: page_bytes.min(total_bytes).try_into().unwrap_or(u32::MAX),
             large_rows: Room::new(total_bytes),
-            shared_rows: SharedRows::default(),
+            shared_rows: SharedRows::new(&config.account),
             sending: Mutex::default(),
             next_reclaim: Instant::now().into(),
         })

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use parking_lot::RwLock;
+use sv_limits::{Account, Charge, Class};
 use sv_model::Row;
 use sv_query::{Digest, Plan};
 
@@ -20,8 +21,9 @@ use crate::transport::gzip::KeptText;
 /// The least and the usual size of a run's text. None is much larger than a piece.
 const LEAST_BYTES: usize = PIECE_BYTES / 8;
 const USUAL_BYTES: usize = PIECE_BYTES / 2;
-/// When the runs take this much, all are forgotten.
+/// When the runs take this much, or one part in this many of the account, all are forgotten.
 const MOST_BYTES: usize = 64 << 20;
+const ACCOUNT_SHARE: usize = 16;
 const SEEN_RUNS: usize = 1 << 14;
 
 pub struct SharedRows {
@@ -29,12 +31,12 @@ pub struct SharedRows {
     /// Hashes of runs. One is kept only when it is seen again, so a large table that is synced once pushes nothing out.
     seen: Box<[AtomicU32]>,
     kept: RwLock<Kept>,
+    account: Account,
 }
 
-#[derive(Default)]
 struct Kept {
     runs: HashMap<u64, Run>,
-    bytes: usize,
+    charge: Charge,
 }
 
 struct Run {
@@ -55,14 +57,13 @@ pub fn are_worth_sharing(plan: &Plan, rows: &[Row]) -> bool {
     rows.iter().map(|row| weight(plan, row)).sum::<usize>() >= USUAL_BYTES
 }
 
-impl Default for SharedRows {
-    fn default() -> SharedRows {
-        let seen = (0..SEEN_RUNS).map(|_| AtomicU32::new(0)).collect();
-        SharedRows { hasher: RandomState::default(), seen, kept: RwLock::default() }
-    }
-}
-
 impl SharedRows {
+    pub fn new(account: &Account) -> SharedRows {
+        let kept = RwLock::new(Kept { runs: HashMap::default(), charge: account.open(Class::Cache) });
+        let seen = (0..SEEN_RUNS).map(|_| AtomicU32::new(0)).collect();
+        SharedRows { hasher: RandomState::default(), seen, kept, account: account.clone() }
+    }
+
     /// The text of the first run of the rows, and how many it has. It is `None` if the framer is in the middle of a piece,
     /// or the first row is large.
     pub fn encode(&self, plan: &Plan, rows: &[Row], framer: &mut Framer) -> Option<(Bytes, usize)> {
@@ -100,8 +101,10 @@ impl SharedRows {
         // Its compressed form is seldom over half as long.
         let (text, bytes) = (run.text.bytes(), run.rows.encoded().len() + text.len() * 3 / 2);
         let mut kept = self.kept.write();
-        let _forgotten = (kept.bytes + bytes > MOST_BYTES).then(|| std::mem::take(&mut *kept));
-        kept.bytes += bytes;
+        let held = kept.charge.bytes();
+        let most = MOST_BYTES.min(self.account.limit() / ACCOUNT_SHARE).min(self.account.allowance(held));
+        let forgotten = (held + bytes > most).then(|| std::mem::take(&mut kept.runs));
+        kept.charge.record(if forgotten.is_some() { bytes } else { held + bytes });
         kept.runs.insert(hash, run);
         drop(kept);
         text

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::stream;
 use parking_lot::Mutex;
+use sv_limits::Class;
 use sv_model::Position;
 use sv_ports::NodeId;
 use sv_serve::{Refusal, Serve};
@@ -26,6 +27,9 @@ use crate::link::messages::{Edition, Signal};
 use crate::link::orders::Order;
 use crate::link::peer::{Lines, Orders, Peer};
 use crate::link::standby::Standby;
+
+/// What a worker's part in a channel or a request takes, beside its queries.
+const CONVERSATION_BYTES: usize = 4 << 10;
 
 pub struct Workers {
     shared: Arc<Shared>,
@@ -137,7 +141,8 @@ fn local_link(peer: Peer) -> (Arc<Link>, AbortOnDropHandle<()>) {
 
 /// Runs one conversation. Each part is boxed, so that it takes memory only for the one that it is in.
 async fn attend(shared: Arc<Shared>, serve: Serve, line: Line, mut orders: Orders) {
-    let mut standby = Standby::default();
+    let (mut standby, mut memory) = (Standby::default(), serve.account().open(Class::Work));
+    memory.record(CONVERSATION_BYTES);
     let mut first = Box::pin(standby.run(&serve, &line, &mut orders)).await;
     let ticket = match (&mut first, standby.take_ticket()) {
         (Some(Order::Open(start)), ticket) => {

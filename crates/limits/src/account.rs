@@ -1,18 +1,19 @@
 //! Counts the memory of a process, or of one user's part of it, against a limit.
 //!
 //! ```text
-//! 0                                   3/4       7/8       limit
-//! ├────────────────────────────────────┼─────────┼─────────┤
-//!                    caches evict down to here   │         └ work is refused
+//! 0                                   3/4       7/8  15/16 limit
+//! ├────────────────────────────────────┼─────────┼────┼────┤
+//!                    caches evict down to here   │    │    └ work is refused
+//!                                                │    └ new queries are refused
 //!                                                └ caches are refused
 //! ```
 //!
 //! Caches make way by themselves: each asks [`Account::to_evict`] regularly. So the account calls nobody back, and takes
-//! no lock. The gaps between the three marks leave room for new entries and for work until the caches have done so.
+//! no lock. The gaps between the marks leave room for new entries and for work until the caches have done so.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// What some memory is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,11 +38,14 @@ struct Ledger {
     used: AtomicUsize,
     /// The part of `used` that is of [`Class::Cache`].
     cached: AtomicUsize,
-    is_full: AtomicBool,
     parent: Option<Account>,
 }
 
 impl Ledger {
+    fn eviction_mark(&self) -> usize {
+        self.limit - self.limit / 4
+    }
+
     fn ceiling(&self, class: Class) -> usize {
         match class {
             Class::Cache => self.limit - self.limit / 8,
@@ -61,8 +65,8 @@ impl Account {
     }
 
     fn under(parent: Option<Account>, limit: usize) -> Account {
-        let (used, cached, is_full) = Default::default();
-        Account(Arc::new(Ledger { limit, used, cached, is_full, parent }))
+        let (used, cached) = Default::default();
+        Account(Arc::new(Ledger { limit, used, cached, parent }))
     }
 
     pub fn limit(&self) -> usize {
@@ -82,13 +86,14 @@ impl Account {
         self.used() > self.0.ceiling(Class::Cache)
     }
 
-    /// Whether its owner has measured more than the limit. Work that charges nothing must then be refused too.
+    /// Whether new queries must be refused. What is left is for those that are open, and for their clients.
     pub fn is_full(&self) -> bool {
-        self.0.is_full.load(Relaxed)
+        self.used() > self.limit() - self.limit() / 16
     }
 
-    pub fn note_measurement(&self, bytes: usize) {
-        self.0.is_full.store(bytes > self.limit(), Relaxed);
+    /// How much more work there could be, once the caches had made way.
+    pub fn room_for_work(&self) -> usize {
+        self.limit().saturating_sub(self.used().saturating_sub(self.cached()))
     }
 
     /// A charge of nothing, which can grow.
@@ -104,11 +109,18 @@ impl Account {
     /// How much a cache that holds `own_bytes` of this account should free now. All caches free the same fraction.
     pub fn to_evict(&self, own_bytes: usize) -> usize {
         let share_of_excess = |ledger: &Ledger| {
-            let excess = ledger.used.load(Relaxed).saturating_sub(ledger.limit - ledger.limit / 4);
+            let excess = ledger.used.load(Relaxed).saturating_sub(ledger.eviction_mark());
             let cached = ledger.cached.load(Relaxed).max(1);
             (own_bytes as u128 * excess.min(cached) as u128).div_ceil(cached as u128) as usize
         };
         self.ledgers().map(share_of_excess).max().unwrap_or_default()
+    }
+
+    /// The most that such a cache may hold until it asks again.
+    pub fn allowance(&self, own_bytes: usize) -> usize {
+        let room = |ledger: &Ledger| ledger.eviction_mark().saturating_sub(ledger.used.load(Relaxed));
+        (own_bytes - self.to_evict(own_bytes))
+            .saturating_add(self.ledgers().map(room).min().unwrap_or_default())
     }
 
     /// Its own, and then those of its ancestors.

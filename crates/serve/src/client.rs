@@ -221,7 +221,9 @@ impl Client {
 
     pub fn ask<T>(&self, request: impl FnOnce(Reply<T>) -> Request) -> Answer<T> {
         let (reply, answer) = oneshot::channel();
-        if self.user != 0 && self.shared.plan.has_clients_subquery() {
+        if self.user != 0
+            && (self.shared.plan.has_clients_subquery() || !self.shared.plan.relations.is_empty())
+        {
             self.shared.request(Request::ForUser(self.user));
         }
         self.shared.request(request(reply));

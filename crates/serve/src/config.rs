@@ -18,7 +18,7 @@ const TAILS_SHARE: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The process's memory. The parts that have bounds of their own below are recorded in it, so caches make way for them.
+    /// The process's memory. The parts that have bounds of their own below are recorded in it, and get less while it is short.
     pub account: Account,
     /// The rows in one page of a first sync or a catch-up.
     pub page_bytes: usize,

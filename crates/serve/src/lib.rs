@@ -49,6 +49,7 @@ mod lane;
 pub mod ledger;
 mod lens_commons;
 mod listeners;
+mod memory;
 mod named_shapes;
 mod narrowed;
 mod narrowing;

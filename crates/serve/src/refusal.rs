@@ -86,6 +86,9 @@ impl From<Reason> for Refusal {
             Reason::UserHasTooManyViews => {
                 Refusal::Unavailable("this user's filters by related rows take too much memory: close some")
             }
+            Reason::UserHasTooManyRelatedRows => {
+                Refusal::Unavailable("this user's queries with `include` take too much memory: close some")
+            }
             Reason::TooSlow => Refusal::Unavailable("the store is too slow"),
             Reason::TooManyRequests => Refusal::Unavailable("too many clients are catching up"),
             Reason::Ended => Refusal::Unavailable("the subscription has ended"),

@@ -37,7 +37,7 @@ pub(crate) enum Request {
     },
     /// The subscription may be further than its lane. This asks for its own position, and for a wake when that advances.
     Await(Position),
-    /// This user answers for the memory of the subscription's views.
+    /// This user answers for the memory of the subscription's views and related rows.
     ForUser(u32),
     /// The subscription has a new payer for its ticks.
     NewPayer,

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use sv_engine::{Counters, Input, Statistics};
-use sv_limits::{Charge, Class};
+use sv_engine::{Counters, Input, Part, Statistics};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::lag::Lag;
+use crate::memory::Memory;
 use crate::node::Node;
 use crate::reports::Report;
 use crate::state::State;
@@ -30,22 +30,22 @@ pub(crate) struct Upkeep {
     has_renewal_failed: bool,
     /// The engine's counters as they were last reported.
     reported: Counters,
-    /// For the parts of the engine that have bounds of their own, and for the tails.
-    charge: Charge,
+    memory: Memory,
 }
 
 impl Upkeep {
     pub fn new(node: Arc<Node>) -> Upkeep {
         let (renewals, has_renewal_failed, reported) = Default::default();
-        let charge = node.config.account.open(Class::Work);
-        Upkeep { node, renewed: Instant::now(), renewals, has_renewal_failed, reported, charge }
+        let memory = Memory::new(&node.config.account);
+        Upkeep { node, renewed: Instant::now(), renewals, has_renewal_failed, reported, memory }
     }
 
     pub fn tick(&mut self, lag: &Lag) {
         let (node, now) = (self.node.clone(), Instant::now());
         let state = &mut *node.state.write();
-        state.note_others(node.usage_of_others());
-        let statistics = state.engine.statistics();
+        let (statistics, own) =
+            (state.engine.statistics(), state.engine.usage().with(Part::Tails, state.tails.bytes()));
+        state.note_others(self.memory.settle((&statistics, own), node.usage_of_others()));
         if statistics.view_bytes > 2 * node.config.view_bytes {
             tracing::error!(bytes = statistics.view_bytes, "the log has grown the views past their bound");
         }
@@ -70,7 +70,6 @@ impl Upkeep {
         state.delays.report(now);
         state.scans.report();
         state.plan_times.report(&node.named_shapes, now);
-        self.charge.record(statistics.bytes() + state.tails.bytes());
         self.report(state, statistics, lag);
     }
 

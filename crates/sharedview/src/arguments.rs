@@ -310,25 +310,25 @@ pub struct LimitArguments {
     /// The largest size of one group, or of one scanned table. A query that needs more is refused.
     #[arg(long, env = "SHAREDVIEW_GROUP_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
     pub group_bytes: usize,
-    /// Memory in which a store node caches rows. Those that do not fit cost several times the CPU. Idle ones move to a scratch file, of at most half of --held-bytes.
-    #[arg(long, env = "SHAREDVIEW_ROW_CACHE_BYTES", value_name = "SIZE", default_value = "1536MiB", value_parser = size)]
-    pub row_cache_bytes: usize,
-    /// Memory in which a store node keeps sort keys, at about 100 bytes for each row and order.
-    #[arg(long, env = "SHAREDVIEW_SORT_BYTES", value_name = "SIZE", default_value = "512MiB", value_parser = size)]
-    pub sort_bytes: usize,
-    /// Memory for a process that serves queries, apart from 256 MiB. Cached rows take what the rest leaves. When it is full, new queries get a 503 [default: three quarters of what the machine or the container has].
+    /// Memory in which a store node caches rows. Those that do not fit cost several times the CPU. Idle ones move to a scratch file, of at most half of --held-bytes [default: a quarter of --memory, up to 1536MiB].
+    #[arg(long, env = "SHAREDVIEW_ROW_CACHE_BYTES", value_name = "SIZE", value_parser = size)]
+    pub row_cache_bytes: Option<usize>,
+    /// Memory in which a store node keeps sort keys, at about 100 bytes for each row and order [default: an eighth of --memory, up to 512MiB].
+    #[arg(long, env = "SHAREDVIEW_SORT_BYTES", value_name = "SIZE", value_parser = size)]
+    pub sort_bytes: Option<usize>,
+    /// Memory for the process, apart from 256 MiB. Caches take what the rest leaves. When it is full, new queries get a 503 [default: what brings the process to three quarters of the machine's or the container's memory].
     #[arg(long, env = "SHAREDVIEW_MEMORY", value_name = "SIZE", value_parser = size)]
     pub memory: Option<usize>,
-    /// Memory for the results of subqueries. When it is full, new subscriptions get a 503.
-    #[arg(long, env = "SHAREDVIEW_VIEW_BYTES", value_name = "SIZE", default_value = "2GiB", value_parser = size)]
-    pub view_bytes: usize,
-    /// Memory for recent changes. Beyond it, clients that are behind read them from the store [default: 128MiB, and
-    /// for changes that have been delivered a sixteenth of --memory, up to 384MiB].
+    /// Memory for the results of subqueries. When it is full, new subscriptions get a 503 [default: half of --memory, up to 2GiB].
+    #[arg(long, env = "SHAREDVIEW_VIEW_BYTES", value_name = "SIZE", value_parser = size)]
+    pub view_bytes: Option<usize>,
+    /// Memory for recent changes. Beyond it, clients that are behind read them from the store [default: a sixteenth
+    /// of --memory, up to 128MiB, and for changes that have been delivered up to 384MiB].
     #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", value_parser = size)]
     pub buffer_bytes: Option<usize>,
-    /// Memory for the rows that windows cache. With less, they read the store more often.
-    #[arg(long, env = "SHAREDVIEW_WINDOW_BYTES", value_name = "SIZE", default_value = "512MiB", value_parser = size)]
-    pub window_bytes: usize,
+    /// Memory for the rows that windows cache. With less, they read the store more often [default: an eighth of --memory, up to 512MiB].
+    #[arg(long, env = "SHAREDVIEW_WINDOW_BYTES", value_name = "SIZE", value_parser = size)]
+    pub window_bytes: Option<usize>,
     /// The greatest `limit` that a window may have.
     #[arg(long, env = "SHAREDVIEW_MAX_WINDOW_ROWS", value_name = "COUNT", default_value_t = 1000)]
     pub max_window_rows: u32,
@@ -338,17 +338,15 @@ pub struct LimitArguments {
     /// The size of one page of a first sync, or of missed changes.
     #[arg(long, env = "SHAREDVIEW_PAGE_BYTES", value_name = "SIZE", default_value = "1MiB", value_parser = size)]
     pub page_bytes: usize,
-    /// Memory for the pages of first syncs. When it is full, slow clients' pages are dropped and read again.
-    #[arg(long, env = "SHAREDVIEW_FIRST_SYNC_BYTES", value_name = "SIZE", default_value = "256MiB")]
-    #[arg(value_parser = size)]
-    pub first_sync_bytes: usize,
+    /// Memory for the pages of first syncs. When it is full, slow clients' pages are dropped and read again [default: a quarter of --memory, up to 256MiB].
+    #[arg(long, env = "SHAREDVIEW_FIRST_SYNC_BYTES", value_name = "SIZE", value_parser = size)]
+    pub first_sync_bytes: Option<usize>,
     /// How many different queries this node may have. Beyond that, new ones get a 503.
     #[arg(long, env = "SHAREDVIEW_MAX_SUBSCRIPTIONS", value_name = "N", default_value = "1000000")]
     pub max_subscriptions: usize,
-    /// Memory for connections that have not authenticated. When it is full, the oldest are closed.
-    #[arg(long, env = "SHAREDVIEW_ANONYMOUS_BYTES", value_name = "SIZE", default_value = "256MiB")]
-    #[arg(value_parser = size)]
-    pub anonymous_bytes: usize,
+    /// Memory for connections that have not authenticated. When it is full, the oldest are closed [default: a quarter of --memory, up to 256MiB].
+    #[arg(long, env = "SHAREDVIEW_ANONYMOUS_BYTES", value_name = "SIZE", value_parser = size)]
+    pub anonymous_bytes: Option<usize>,
     /// How many authenticated connections this node may have. Beyond that, clients get a 503 [default: what the open-file limit leaves].
     #[arg(long, env = "SHAREDVIEW_MAX_CONNECTIONS", value_name = "N")]
     pub max_connections: Option<usize>,

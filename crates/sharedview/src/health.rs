@@ -25,6 +25,7 @@ use sv_serve::Serve;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::delay::Delay;
+use crate::memory::Memory;
 use crate::roles::Roles;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,6 +45,7 @@ const STRANGERS: &str = "some nodes have another peer secret: give all the same 
 
 pub struct HealthCheck {
     roles: Roles,
+    memory: Memory,
     log: Arc<BatchLog>,
     cluster: Option<ClusterView>,
     ingest: Mutex<Report>,
@@ -91,7 +93,7 @@ impl Report {
 impl HealthCheck {
     /// `ingest` and `store` are the ways by which this node reaches those roles, here or on other nodes.
     pub fn start(
-        roles: Roles,
+        (roles, memory): (Roles, Memory),
         log: Arc<BatchLog>,
         cluster: Option<ClusterView>,
         ingest: Arc<dyn Ingest>,
@@ -100,6 +102,7 @@ impl HealthCheck {
         let (ingest_report, store_report, own_store) = Default::default();
         let check = Arc::new(HealthCheck {
             roles,
+            memory,
             log,
             cluster,
             ingest: ingest_report,
@@ -169,7 +172,8 @@ impl HealthCheck {
             let warnings = minor.chain(ingest.health.warnings).map(|outage| outage.to_string());
             let stall = self.roles.serve().and_then(Serve::stall);
             let lateness = [self.delay.lock().warning(), stall.map(|stall| stall.to_string())];
-            return Ok(distinct(warnings.chain(lateness.into_iter().flatten()).chain(self.broken_links())));
+            let warnings = warnings.chain(lateness.into_iter().flatten()).chain(self.broken_links());
+            return Ok(distinct(warnings.chain(self.roles.upstream().and_then(|_| self.memory.warning()))));
         }
         // From the source downstream, since the first is the likeliest cause of the rest.
         let causes =

@@ -15,6 +15,7 @@ mod roles;
 mod saturation;
 mod serve;
 mod shapes;
+mod sizes;
 mod standby;
 mod status;
 mod telemetry;

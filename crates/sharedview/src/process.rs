@@ -46,13 +46,13 @@ pub fn room_for_store_files() -> Result<usize> {
     Ok(share_files(file_limit()?).1)
 }
 
-/// Three quarters of the memory that the process may use. The rest is for the kernel's sockets and files, and for bursts.
-pub fn room_for_serving() -> Result<usize> {
+/// The memory of the machine, or of the container if the process is in one.
+pub fn available_memory() -> Result<usize> {
     let (mut system, own) = (System::new()?, Pid::from_u32(std::process::id()));
     system.refresh_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, ProcessRefreshKind::nothing());
     let cgroup = system.process(own).and_then(Process::cgroup_limits);
-    Ok((cgroup.map_or(system.total_memory(), |limits| limits.total_memory) / 4 * 3) as usize)
+    Ok(cgroup.map_or(system.total_memory(), |limits| limits.total_memory) as usize)
 }
 
 fn file_limit() -> Result<u64> {
@@ -106,6 +106,6 @@ mod tests {
 
     #[test]
     fn the_memory_of_the_machine_is_found() {
-        assert!((64 << 20..1 << 48).contains(&room_for_serving().unwrap()));
+        assert!((64 << 20..1 << 48).contains(&available_memory().unwrap()));
     }
 }

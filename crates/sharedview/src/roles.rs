@@ -14,6 +14,7 @@ use sv_store::{DirectoryDisk, StoreNode};
 
 use crate::arguments::ServeArguments;
 use crate::health::HealthCheck;
+use crate::memory::Memory;
 
 /// The roles that this process runs.
 #[derive(Clone, Default)]
@@ -26,22 +27,25 @@ pub struct Roles {
 
 impl Roles {
     /// Starts all three roles for a single process, with the log on its own disk.
-    pub async fn start(arguments: &ServeArguments) -> Result<(Roles, Arc<HealthCheck>)> {
+    pub async fn start(arguments: &ServeArguments, memory: &Memory) -> Result<(Roles, Arc<HealthCheck>)> {
         let log = BatchLog::on_disk(arguments.data_dir.join("log"), log_config(arguments));
         let log = log.context("cannot open the log in --data-dir")?;
         let ingester = start_ingest(arguments, log.clone(), None)?;
         let shards = Some(ShardSet::ALL);
-        let store = start_store(arguments, shards, log.paced(), ingester.clone(), Arc::new(NoPeers)).await?;
-        let serve = Serve::start(serve_config(arguments)?, log.clone(), store.clone(), ingester.clone());
+        let store =
+            start_store((arguments, memory), shards, log.paced(), ingester.clone(), Arc::new(NoPeers))
+                .await?;
+        let serve =
+            Serve::start(serve_config(arguments, memory)?, log.clone(), store.clone(), ingester.clone());
         let roles = Roles {
             serving: Some((
-                Upstream::Workers(Workers::start(serve, &http_config(arguments)?)),
+                Upstream::Workers(Workers::start(serve, &http_config(arguments, memory)?)),
                 ingester.clone(),
             )),
             ingester: Some(ingester.clone()),
             store: Some(store.clone()),
         };
-        Ok((roles.clone(), HealthCheck::start(roles, log, None, ingester, store)))
+        Ok((roles.clone(), HealthCheck::start((roles, memory.clone()), log, None, ingester, store)))
     }
 
     pub fn upstream(&self) -> Option<&Upstream> {
@@ -107,39 +111,48 @@ pub fn start_ingest(
 }
 
 pub async fn start_store(
-    ServeArguments { data_dir, limits, .. }: &ServeArguments,
+    (ServeArguments { data_dir, limits, .. }, Memory { account, sizes }): (&ServeArguments, &Memory),
     shards: Option<ShardSet>,
     log: Arc<dyn Log>,
     ingest: Arc<dyn Ingest>,
     peers: Arc<dyn Peers>,
 ) -> Result<Arc<StoreNode>> {
+    let most = sv_store::Config::default();
     let config = sv_store::Config {
         shards,
         retention: limits.retention,
         max_history_bytes: limits.history_bytes as u64,
         max_resident_bytes: limits.resident_bytes as u64,
+        max_resident_groups: sizes.share(1024, most.max_resident_groups),
         max_group_bytes: limits.group_bytes as u64,
-        sorted_key_bytes: limits.sort_bytes,
-        cached_row_bytes: limits.row_cache_bytes,
+        account: account.clone(),
+        sorted_key_bytes: limits.sort_bytes.unwrap_or(sizes.share(8, most.sorted_key_bytes)),
+        cached_row_bytes: limits.row_cache_bytes.unwrap_or(sizes.share(4, most.cached_row_bytes)),
+        cache_bytes: sizes.share(16, most.cache_bytes as usize) as u64,
+        directory_bytes: sizes.share(16, most.directory_bytes),
         cores: std::thread::available_parallelism().map_or(1, usize::from).clamp(4, 16),
-        ..sv_store::Config::default()
+        ..most
     };
-    let disk = Arc::new(
-        DirectoryDisk::new(data_dir.join("store")).with_open_files(crate::process::room_for_store_files()?),
-    );
+    let disk = DirectoryDisk::new(data_dir.join("store")).with_cache(sizes.share(8, 64 << 20) as u64);
+    let disk = Arc::new(disk.with_open_files(crate::process::room_for_store_files()?));
     let store = StoreNode::start(config, disk, log, ingest, peers).await;
     Ok(Arc::new(store.context("cannot open the store in --data-dir")?))
 }
 
 pub fn serve_config(
     ServeArguments { limits, http, access, text_order, workers, .. }: &ServeArguments,
+    Memory { account, sizes }: &Memory,
 ) -> Result<sv_serve::Config> {
+    let most = sv_serve::Config::default();
     let config = sv_serve::Config {
-        account: crate::memory::account(limits.memory.map_or_else(crate::process::room_for_serving, Ok)?),
+        account: account.clone(),
+        cached_row_bytes: sizes.memory,
+        // The engine's bounds on work in hand are seldom all reached at once, so only a small account lowers them.
+        tuning: sv_serve::Tuning::within(sizes.account.saturating_mul(4)),
         page_bytes: limits.page_bytes,
-        view_bytes: limits.view_bytes,
-        buffer_bytes: limits.buffer_bytes.unwrap_or(sv_serve::Config::default().buffer_bytes),
-        window_bytes: limits.window_bytes,
+        view_bytes: sizes.view_bytes(limits),
+        buffer_bytes: limits.buffer_bytes.unwrap_or(sizes.share(16, most.buffer_bytes)),
+        window_bytes: limits.window_bytes.unwrap_or(sizes.share(8, most.window_bytes)),
         max_window_rows: limits.max_window_rows,
         max_subscriptions: limits.max_subscriptions,
         scans: access.tables.scan_policy()?,
@@ -151,7 +164,7 @@ pub fn serve_config(
         // trimmed.
         lease: http.lease * 3 / 2,
         retention: limits.retention,
-        ..sv_serve::Config::default()
+        ..most
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let config = if limits.buffer_bytes.is_none() { config.with_long_tails() } else { config };
@@ -163,9 +176,11 @@ pub fn serve_config(
 
 pub fn http_config(
     ServeArguments { http, limits, access, data_dir, is_dev, cluster, .. }: &ServeArguments,
+    Memory { account, sizes }: &Memory,
 ) -> Result<sv_http::Config> {
     let room = crate::process::room_for_connections(cluster.has(crate::cluster::Role::Store))?;
     Ok(sv_http::Config {
+        account: account.clone(),
         heartbeat: http.heartbeat,
         channel_heartbeat: http.channel_heartbeat,
         channel_origins: access.channel_origin.clone(),
@@ -173,10 +188,10 @@ pub fn http_config(
         lease: http.lease,
         request_timeout: http.request_timeout,
         max_connections: limits.max_connections.map_or(room, |wanted| wanted.min(room)),
-        anonymous_bytes: limits.anonymous_bytes,
+        anonymous_bytes: limits.anonymous_bytes.unwrap_or(sizes.share(4, 256 << 20)),
         page_timeout: http.page_timeout,
         offset_ages_file: data_dir.join("offset-ages.json"),
-        first_sync_bytes: limits.first_sync_bytes,
+        first_sync_bytes: limits.first_sync_bytes.unwrap_or(sizes.share(4, 256 << 20)),
         page_bytes: limits.page_bytes,
         // A client that was given a cached page from before the retained history would only have to refetch.
         cache_max_age: http.cache_max_age.min(limits.retention / 2),

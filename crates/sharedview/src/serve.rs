@@ -18,10 +18,12 @@ use sv_ports::Ingest;
 use crate::arguments::{ServeArguments, check_secret_length};
 use crate::cluster::{self, Membership, Role};
 use crate::health::HealthCheck;
+use crate::memory::Memory;
 use crate::process::DirectoryLock;
 use crate::roles::{Roles, http_config, serve_config};
 use crate::shapes::keeper::Keeper;
 use crate::shapes::{instructions, record};
+use crate::sizes::Sizes;
 use crate::{data_directory, dev, environment, process, saturation, standby, status, telemetry};
 
 pub fn run(arguments: &ServeArguments) -> Result<()> {
@@ -37,20 +39,21 @@ pub fn run(arguments: &ServeArguments) -> Result<()> {
         _ => cluster.role_count() + 1,
     };
     let threads = arguments.threads.map_or(cores.min(wanted), usize::from);
+    let sizes = Sizes::of(&arguments.limits)?;
+    let saves_memory = arguments.is_single_process() || !sizes.is_large();
     process::allow_huge_pages(
-        !arguments.is_single_process()
-            && [Role::Serve, Role::Store, Role::Edge].into_iter().any(|it| cluster.has(it)),
+        !saves_memory && [Role::Serve, Role::Store, Role::Edge].into_iter().any(|it| cluster.has(it)),
     );
-    if arguments.is_single_process() {
+    if saves_memory {
         crate::memory::give_back_promptly();
     }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let outcome = runtime.block_on(serve(arguments));
+    let outcome = runtime.block_on(serve(arguments, sizes));
     runtime.shutdown_timeout(Duration::from_secs(1));
     outcome
 }
 
-async fn serve(arguments: &ServeArguments) -> Result<()> {
+async fn serve(arguments: &ServeArguments, sizes: Sizes) -> Result<()> {
     let ServeArguments { listen, http, .. } = arguments;
     let (access, shapes) = access(arguments)?;
     data_directory::claim(&arguments.data_dir)?;
@@ -65,12 +68,19 @@ async fn serve(arguments: &ServeArguments) -> Result<()> {
     let tls = tls.map(|(certificate, key)| Tls::load(certificate, key)).transpose()?;
     let address = listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let address = address.context("--listen must be HOST:PORT, such as 0.0.0.0:3000")?;
-    let config = http_config(arguments)?;
     let metrics = telemetry::start_metrics()?;
+    let memory = Memory::start(sizes);
+    let config = http_config(arguments, &memory)?;
 
     let before_start = Mutex::new(Health::Waiting("starting".into()));
-    let node =
-        Arc::new(Node { running: OnceLock::new(), before_start, metrics, shapes, users: access.users() });
+    let node = Arc::new(Node {
+        running: OnceLock::new(),
+        before_start,
+        metrics,
+        memory,
+        shapes,
+        users: access.users(),
+    });
     tokio::spawn(saturation::report(node.clone()));
     if node.shapes.is_none() && !arguments.is_dev {
         instructions::ignore_hangups()?;
@@ -173,6 +183,7 @@ struct Node {
     running: OnceLock<Running>,
     before_start: Mutex<Health>,
     metrics: PrometheusHandle,
+    memory: Memory,
     shapes: Option<Arc<Keeper>>,
     users: Users,
 }
@@ -183,12 +194,12 @@ impl Node {
         let running = match taken {
             Some(lock) => {
                 // A mistake in a flag must end this process before it says that it could take over.
-                serve_config(arguments)?;
+                serve_config(arguments, &self.memory)?;
                 standby::wait_for_directory(lock, &arguments.source.config()?, &self.before_start).await?;
                 self.shapes.iter().for_each(|shapes| shapes.take_over());
-                standby::inherit(async || Running::start(arguments, &self.users).await).await?
+                standby::inherit(async || Running::start(arguments, self).await).await?
             }
-            None => Running::start(arguments, &self.users).await?,
+            None => Running::start(arguments, self).await?,
         };
         if let (Some(shapes), Some(upstream)) = (&self.shapes, running.roles.upstream()) {
             shapes.in_force.follow(upstream);
@@ -250,12 +261,12 @@ struct Running {
 }
 
 impl Running {
-    async fn start(arguments: &ServeArguments, users: &Users) -> Result<Running> {
+    async fn start(arguments: &ServeArguments, Node { memory, users, .. }: &Node) -> Result<Running> {
         if arguments.is_single_process() {
-            let (roles, health) = Roles::start(arguments).await?;
+            let (roles, health) = Roles::start(arguments, memory).await?;
             return Ok(Running { roles, health, membership: None });
         }
-        let (roles, health, membership) = cluster::start(arguments, users.clone()).await?;
+        let (roles, health, membership) = cluster::start(arguments, memory, users.clone()).await?;
         Ok(Running { roles, health, membership: Some(membership) })
     }
 

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use sv_limits::Account;
 use sv_ports::ShardSet;
 
 #[derive(Clone, Debug)]
@@ -16,6 +17,8 @@ pub struct Config {
     pub max_resident_groups: usize,
     /// A larger group is refused.
     pub max_group_bytes: u64,
+    /// The process's memory. The caches below are recorded in it, and the keys and rows get less while it is short.
+    pub account: Account,
     /// The memory for the indexes, decoded blocks and Bloom filters of the history.
     pub cache_bytes: u64,
     /// The memory for the sort keys by which ordered reads choose their rows.
@@ -58,6 +61,7 @@ impl Default for Config {
             max_resident_bytes: 8 << 30,
             max_resident_groups: 2_000_000,
             max_group_bytes: 2 << 30,
+            account: Account::new(8 << 30),
             cache_bytes: 96 << 20,
             sorted_key_bytes: 512 << 20,
             cached_row_bytes: 3 << 29,

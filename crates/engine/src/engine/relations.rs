@@ -56,6 +56,10 @@ impl Engine {
         if !self.relations.subscriptions.contains_key(subscription) {
             return Some(input);
         }
+        if let Err(reason) = self.tasks.related.admit(self.writer.shared(), &self.worker, subscription) {
+            self.tasks.related.effects().push(Effect::Refused { request, reason });
+            return None;
+        }
         let earlier_pages = if let Input::NextPage { earlier_pages, .. } = input { earlier_pages } else { 0 };
         let (goal, at) = match &mut input {
             Input::FirstSync { at, after, .. } => (Goal::Page(Page::after(after.as_ref()).into()), *at),

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use sv_model::{Cursor, Group, Key, Position, Priority, Row, Xid, planted};
 
+use super::asks::Asks;
 use super::dependents::{Dependents, Suspect};
 use super::events::Candidates;
 use super::lookup::Trace;
@@ -21,7 +22,8 @@ use super::pages::{Page, cut};
 use super::parties::{Cause, Due, Lack, Notice, Parties, Worked, sides};
 use super::private::Private;
 use super::references::{Causes, Outcome};
-use super::watches::Watch;
+use super::shares::{Shares, Weight};
+use super::watches::{WATCH_BYTES, Watch};
 use crate::budget::{Budget, Turn};
 use crate::event::{Candidate, Event};
 use crate::ids::{FamilyId, RequestId, SubscriptionId, ViewId};
@@ -47,11 +49,13 @@ const PAGES_PER_OPENING: u8 = 8;
 #[derive(Default)]
 pub struct Common {
     pub parties: Parties,
+    pub shares: Shares,
     pub sorted: SortedGroups,
     pub candidates: Candidates,
     pub last_events: Arc<[Event]>,
     /// What they ask of the engine, about the queries' own rows.
     pub inputs: Vec<Input>,
+    pub asks: Asks,
     /// What the engine's driver is to be told.
     pub effects: Vec<Effect>,
 }
@@ -70,6 +74,8 @@ pub enum Goal {
 #[derive(Default)]
 struct Opening {
     rows: VecDeque<Row>,
+    /// Their memory when the last of them came. Most share the allocation of a page, which lasts as long as any does.
+    bytes: usize,
     /// How many rows have been taken from those.
     passed: usize,
     after: Option<Cursor>,
@@ -165,6 +171,18 @@ impl Follower {
         self.wanted.as_ref().is_some_and(|wanted| !wanted.pins.is_empty())
     }
 
+    pub fn weight(&self, parties: &Parties) -> Weight {
+        let needs = parties.part_of(self.id) * WATCH_BYTES;
+        let rows = self.opening.as_ref().map_or(0, |opening| opening.bytes);
+        let private = self.private.as_ref().map_or(0, |private| private.visible.bytes);
+        let answer = match &self.goal {
+            Goal::Live => return Weight { all: needs + rows + private, passing: rows },
+            Goal::Page(page) => page.bytes,
+            Goal::CatchUp { .. } => (self.outer.len() + self.events.len()) * size_of::<Candidate>(),
+        };
+        Weight { all: needs + rows + answer + private, passing: needs + rows + answer }
+    }
+
     /// Whether so many transactions and events wait for it that it had better catch up.
     pub fn has_long_backlog(&self) -> bool {
         self.outer.len() + self.due.len() > MOST_ROWS / 16
@@ -228,6 +246,7 @@ impl Follower {
         }
         let opening = self.opening.as_mut().expect("it asks for rows only while it opens");
         opening.rows.extend(rows);
+        opening.bytes = opening.rows.iter().map(|row| size_of::<Row>() + row.encoded().len()).sum();
         (opening.has_all_rows, opening.after, self.is_asking) = (more.is_none(), more, false);
     }
 
@@ -341,7 +360,13 @@ impl Follower {
                 if !opening.has_all_rows && opening.rows.len() < OPENING_ROWS {
                     if !std::mem::replace(&mut self.is_asking, true) {
                         let (at, after) = (self.at, opening.after.take());
-                        common.inputs.push(Input::FirstSync { request, subscription, at, after });
+                        let table = (reader.plan.plan.table.id, tuning.concurrent_pages.get());
+                        let (user, _) = common.shares.owner(request);
+                        common.asks.add(
+                            request,
+                            (user, table),
+                            Input::FirstSync { request, subscription, at, after },
+                        );
                     }
                     return Ok((Turn::Waiting, None));
                 }
@@ -582,7 +607,7 @@ impl Follower {
             };
             (difference, (is_shared && verdict.is_ok()).then(worked))
         });
-        if let Err(reason) = verdict.and_then(|()| self.check_room(reader.views, &common.parties)) {
+        if let Err(reason) = verdict.and_then(|()| self.check_room(reader.views, common)) {
             // It may take the transaction again as a private follower.
             self.events.truncate(own_end - cause.outer.len());
             return Err(reason);
@@ -601,10 +626,12 @@ impl Follower {
         self.opening.is_none() && tuning.spare_watches.is_exceeded_by(parties.needs(self.id).spare_watches())
     }
 
-    fn check_room(&self, views: &Views, parties: &Parties) -> Result<(), Reason> {
+    fn check_room(&self, views: &Views, Common { parties, shares, .. }: &Common) -> Result<(), Reason> {
         // A live follower's are counted already. It must fit whenever a request does, or clients would catch up for ever.
         let watches = if self.is_live() { 0 } else { parties.needs(self.id).size() };
-        let limit_bytes = views.others.leaves(Part::Watches, views.tuning.limits.view_bytes);
+        let passing = shares.passing_beside(self.id) / if self.is_live() { 2 } else { 1 };
+        let limit_bytes =
+            views.others.leaves(Part::Watches, views.tuning.limits.view_bytes).saturating_sub(passing);
         let has_room = match self.opening {
             Some(_) => parties.index().has_room_for(watches, limit_bytes),
             None => !parties.index().is_overfull(watches, limit_bytes),

@@ -15,6 +15,7 @@
 //! [followers with equal rows](parties) share. One that cannot use the views [keeps the rows that it may see](private).
 
 mod alarms;
+mod asks;
 mod dependents;
 mod events;
 mod first_rows;
@@ -27,6 +28,7 @@ mod pages;
 mod parties;
 mod private;
 mod references;
+mod shares;
 mod visible;
 mod watches;
 
@@ -39,6 +41,7 @@ use self::follower::{Common, Follower, Wait};
 pub use self::follower::{Goal, OPENING_ROWS};
 pub use self::pages::Page;
 use self::private::Private;
+use self::shares::Standing;
 use self::watches::Watch;
 use crate::budget::{Budget, Turn};
 use crate::ids::{Map, PlanId, RequestId, Set, SubscriptionId, ViewId};
@@ -81,6 +84,20 @@ pub struct Followers {
 }
 
 impl Followers {
+    /// Decides on a request before the engine hears of it, since it would make the subscription live.
+    pub fn admit(&self, shared: &Shared, worker: &Worker, of: SubscriptionId) -> Result<(), Reason> {
+        let user = worker.subscriptions.get(of).map_or(0, |it| it.user);
+        self.common.shares.check(&shared.tuning.limits, (user, of), self.standing(of, false))
+    }
+
+    fn standing(&self, of: SubscriptionId, is_live: bool) -> Standing {
+        match self.live.get(&of) {
+            Some(id) if !self.entries[id].follower.is_opening() => Standing::Open,
+            _ if is_live => Standing::Opening,
+            _ => Standing::New,
+        }
+    }
+
     pub fn add(
         &mut self,
         worker: &mut Worker,
@@ -92,6 +109,7 @@ impl Followers {
         let mut follower = Follower::new(id, of, goal, at);
         let kind = follower.is_live().then(|| (subscription.plan, subscription.params.relations().to_vec()));
         self.common.parties.add(id, kind);
+        self.common.shares.add(id, (subscription.user, of));
         if follower.priority() == Priority::FirstSync
             && let Some((_, private)) = self.leftovers.remove(&(of, at))
         {
@@ -121,6 +139,7 @@ impl Followers {
             self.private.remove(&task.plan);
         }
         self.common.parties.remove(id);
+        self.common.shares.remove(id);
         Some(follower)
     }
 
@@ -158,6 +177,9 @@ impl Followers {
 
     /// Takes one of the engine's effects about a query's own rows.
     pub fn take(&mut self, shared: &Shared, worker: &mut Worker, live: &mut Live, effect: Effect) {
+        if let Effect::Synced { request, .. } | Effect::Refused { request, .. } = effect {
+            self.common.asks.finish(request);
+        }
         let id = match effect {
             Effect::FellBehind { subscription, .. } => {
                 self.stop_delivering(worker, subscription);
@@ -184,6 +206,7 @@ impl Followers {
             _ => unreachable!("it has been dealt with"),
         }
         let id = follower.id;
+        self.common.shares.set(id, follower.weight(&self.common.parties));
         self.wake(worker, id);
     }
 
@@ -286,6 +309,13 @@ impl Followers {
         id: RequestId,
         budget: &mut Budget,
     ) {
+        if let Some(Entry { follower, .. }) = self.entries.get(&id).map(Box::as_ref) {
+            let (shares, standing) =
+                (&self.common.shares, self.standing(follower.subscription, follower.is_live()));
+            if let Err(reason) = shares.check(&shared.tuning.limits, shares.owner(id), standing) {
+                return self.fail(worker, live, id, reason);
+            }
+        }
         let Some(Entry { follower, task, is_woken, opened_further, .. }) =
             self.entries.get_mut(&id).map(Box::as_mut)
         else {
@@ -309,6 +339,7 @@ impl Followers {
             Err(reason) => return self.retry_or_fail(worker, live, id, reason),
         };
         *is_woken = turn == Turn::Paused;
+        self.common.shares.set(id, follower.weight(&self.common.parties));
         match wait {
             Some(Wait::Views((views, _))) if shared.oversized.rules_out(&views, &shared.tuning) => {
                 return self.retry_or_fail(worker, live, id, Reason::RelatedRowsTooLarge);
@@ -431,12 +462,17 @@ impl Followers {
         self.held.keys().copied()
     }
 
-    pub fn watch_bytes(&self) -> usize {
-        self.common.parties.index().bytes()
+    /// The memory of the watches, and of all that followers hold while they open or answer a request.
+    pub fn bytes(&self) -> usize {
+        self.common.parties.index().bytes() + self.common.shares.passing()
     }
 
     pub fn take_inputs(&mut self) -> Vec<Input> {
-        std::mem::take(&mut self.common.inputs)
+        let Common { inputs, asks, .. } = &mut self.common;
+        while let Some((id, input)) = asks.next() {
+            if self.entries.contains_key(&id) { inputs.push(input) } else { asks.finish(id) }
+        }
+        std::mem::take(inputs)
     }
 
     pub fn effects(&mut self) -> &mut Vec<Effect> {

@@ -11,7 +11,7 @@ use crate::progress::Progress;
 pub struct Page {
     start: RowsPassed,
     pub rows: Vec<Row>,
-    bytes: usize,
+    pub bytes: usize,
     /// It is set once the page is full, and another row has been found.
     pub end: Option<RowsPassed>,
 }

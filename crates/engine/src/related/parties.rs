@@ -224,6 +224,12 @@ impl Parties {
         &self.all[self.of_member[&member]].needs
     }
 
+    /// The member's equal part of the [size](Needs::size) of its party's needs.
+    pub fn part_of(&self, member: RequestId) -> usize {
+        let Party { needs, members, .. } = &*self.all[self.of_member[&member]];
+        needs.size().div_ceil(members.len())
+    }
+
     /// The same references, for a member that will leave them as they were.
     pub fn references_to_try(&mut self, member: RequestId) -> &mut References {
         &mut self.all[self.of_member[&member]].needs.references

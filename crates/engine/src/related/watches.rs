@@ -10,7 +10,7 @@ use crate::ids::{FamilyId, ViewId};
 use crate::index::Index;
 
 /// What a watch takes in the index and in its party.
-const WATCH_BYTES: usize = 48;
+pub const WATCH_BYTES: usize = 48;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Watch {

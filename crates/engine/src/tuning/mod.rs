@@ -40,7 +40,8 @@ impl Limits {
         self.view_bytes / 4
     }
 
-    /// The part that the groups of one subscription's related rows may take.
+    /// The part that the groups of one subscription's related rows may take. It is also one user's share of what is kept
+    /// about such groups.
     pub(crate) fn related_bytes(&self) -> usize {
         self.view_bytes / 8
     }
@@ -441,6 +442,11 @@ impl Tuning {
         let tuning = Tuning::of(&basis, limits);
         tuning.check();
         tuning
+    }
+
+    /// The default tuning, but scaled down for an engine that has less memory than that is for.
+    pub fn within(memory_bytes: usize) -> Tuning {
+        Tuning::new(DEADLINE, memory_bytes.min(MEMORY_BYTES))
     }
 
     pub fn with_limits(self, limits: Limits) -> Tuning {

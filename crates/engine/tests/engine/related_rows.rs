@@ -204,6 +204,58 @@ fn no_query_takes_the_memory_that_small_ones_need() {
     assert_eq!(refusal(node), None);
 }
 
+/// Has the user resume so many lists at once, each of 800 tasks and with a search of its own. Returns the most memory that
+/// related rows took, the most reads that were under way, and the subscriptions.
+fn resume_lists(
+    node: &mut Node,
+    user: u32,
+    lists: std::ops::Range<i64>,
+) -> (usize, usize, Vec<SubscriptionId>) {
+    let (mut bytes, mut asked) = (0, Vec::new());
+    for likes in lists {
+        let subscription =
+            node.subscribe_to(&with_comments(shape("tasks", "id < 800"), &format!("likes > {likes}")));
+        node.step(Input::ForUser(subscription, user));
+        asked.push(subscription);
+    }
+    node.effects.clear();
+    for subscription in asked.clone() {
+        let (request, from) = (node.new_request(), Progress::Through(node.database.position));
+        node.step(Input::CatchUp { request, subscription, from });
+    }
+    node.work_until_idle();
+    let reads = node.reads.len();
+    while !node.reads.is_empty() {
+        node.answer(0);
+        node.work_until_idle();
+        bytes = bytes.max(node.engine.statistics().related_bytes);
+    }
+    (bytes, reads, asked)
+}
+
+#[test]
+fn one_users_lists_take_only_a_share_of_the_memory_and_of_the_reads() {
+    const SHARE: usize = 256 << 10;
+    let node = &mut team_within(Limits { view_bytes: 8 * SHARE, ..LIMITS });
+    let (bytes, reads, lists) = resume_lists(node, 7, 0..200);
+    assert!(reads <= 16 && (SHARE..5 * SHARE).contains(&bytes), "{reads} reads, and {bytes} bytes");
+    let (live, stopped): (Vec<_>, Vec<_>) =
+        lists.iter().partition(|it| node.engine.position_of(**it).is_some());
+    assert!((3..20).contains(&live.len()), "{} are live", live.len());
+
+    // Its client is told, and does not catch up for ever. What the user has goes on, and so do other users.
+    first_sync(node, stopped[0]);
+    assert_eq!(refusal(node), Some(Reason::UserHasTooManyRelatedRows));
+    first_sync(node, live[0]);
+    assert_eq!(refusal(node), None);
+    let (.., others) = resume_lists(node, 8, 200..202);
+    assert!(refusal(node).is_none() && others.iter().all(|it| node.engine.position_of(*it).is_some()));
+
+    live.into_iter().for_each(|it| node.step(Input::Unsubscribe(it)));
+    first_sync(node, stopped[0]);
+    assert_eq!(refusal(node), None);
+}
+
 #[test]
 fn small_pages_of_related_changes_grow_for_a_client_that_stays_behind() {
     let node = &mut team_within(Limits { page_bytes: 64, buffer_bytes: 8 << 10, ..LIMITS });

@@ -13,7 +13,7 @@ use crate::access::holder::{Holder, sealed};
 use crate::access::newcomers::Asking;
 use crate::access::quota::Meter;
 use crate::access::warrant::Grant;
-use crate::admission::Admission;
+use crate::admission::{Admission, with_payer};
 use crate::pages::PageReader;
 use crate::stream::framer::{Format, Framer};
 use crate::stream::offset::Offset;
@@ -56,6 +56,7 @@ impl FirstPage {
             None => None,
         };
         let respond = |subscription: Subscription, handle| async move {
+            let subscription = with_payer(subscription, grant);
             admission.await_source(&subscription, holder, asking).await?;
             admission.earliest_offset(&subscription, grant);
             // A migration's catalog arrives before its rows, and the schema must match the rows.

@@ -37,7 +37,7 @@ pub struct LocalChannel {
 
 impl LocalChannels {
     pub fn new(upstream: Upstream, config: Config, access: Access) -> LocalChannels {
-        let callers = Callers::new(config.max_connections, config.anonymous_bytes);
+        let callers = Callers::new(&config);
         LocalChannels { gate: Gate::new(config, access), upstream, callers }
     }
 

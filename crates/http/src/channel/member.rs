@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use sv_limits::{Charge, Class};
 use sv_model::{Position, SourceHistory, Witness};
 use sv_serve::{
     Admitted, Asked, ChannelShape, FirstSync, Handle, KeptShape, Received, Refusal, Resumption, Serve,
@@ -15,13 +16,17 @@ use super::queueing::open_in_turn;
 use crate::access::holder::Holder;
 use crate::access::newcomers::Asking;
 use crate::access::warrant::{Grant, Warrant};
-use crate::admission::{Admission, confirm};
+use crate::admission::{Admission, confirm, with_payer};
 use crate::detached::detach;
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
 use crate::transport::request_log;
 
+/// What a shape takes in its worker's channel, beside its subscription.
+const MEMBER_BYTES: usize = 1024;
+
 pub struct Member {
+    _memory: Charge,
     admission: Arc<Admission>,
     shape: KeptShape,
     /// It is `None` for a shape that the secret opened.
@@ -41,7 +46,16 @@ pub struct Member {
 
 impl Member {
     pub fn new(admission: &Arc<Admission>, warrant: Warrant<KeptShape>) -> Result<Member, Problem> {
+        Member::with(admission, warrant, admission.serve.account().reserve(Class::Work, MEMBER_BYTES)?)
+    }
+
+    fn with(
+        admission: &Arc<Admission>,
+        warrant: Warrant<KeptShape>,
+        memory: Charge,
+    ) -> Result<Member, Problem> {
         Ok(Member {
+            _memory: memory,
             grant: warrant.grant(&admission.node.quotas)?.map(Arc::new),
             admission: admission.clone(),
             shape: warrant.shape,
@@ -83,7 +97,10 @@ impl Member {
 
     /// Takes the terms of another token. If those make it another shape or another user's, that is returned instead.
     pub fn renew(&mut self, warrant: Warrant<KeptShape>) -> Result<Option<Member>, Problem> {
-        let renewed = Member::new(&self.admission, warrant)?;
+        // A node that is full keeps the shapes that it has.
+        let mut memory = self.admission.serve.account().open(Class::Work);
+        memory.record(MEMBER_BYTES);
+        let renewed = Member::with(&self.admission, warrant, memory)?;
         let stream =
             |it: &Member| (it.shape.clone(), it.holder.map(|holder| holder.during(None).issued(None)));
         if stream(&renewed) != stream(self) {
@@ -192,6 +209,7 @@ async fn admit_once(
         admission.meter(asked, Offset::Through(offset), grant).await?;
     }
     let respond = |subscription: Subscription, handle| async move {
+        let subscription = with_payer(subscription, grant);
         let place = (handle, &Offset::Through(offset));
         let (handle, leap) = admission.check_or_leap(&subscription, place, (holder, grant), can_leap).await?;
         if let Some(brought) = witness {

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use hyper::StatusCode;
+use sv_limits::{Charge, Class};
 use sv_model::Witness;
 use sv_serve::{Need, ShapeId};
 use tokio::sync::Notify;
@@ -36,6 +37,8 @@ use crate::upstream::Upstream;
 /// What an anonymous connection is charged for each channel that it asks for.
 pub const CHANNEL_BYTES: usize = 6 << 10;
 const MAX_SHAPES: usize = 1000;
+/// What each shape takes on the socket's side.
+const SHAPE_BYTES: usize = 512;
 /// Each frame, and each shape that one adds or renews, takes this long to be forgiven.
 const FRAME_COST: Duration = Duration::from_millis(10);
 /// A client may owe this much, which is enough to add and renew all its shapes at once.
@@ -60,6 +63,8 @@ pub struct Reception {
     /// own, until one of its shapes has been authorised or it has been answered.
     pub stranger: Option<Arc<Caller>>,
     record: Record,
+    /// For the record's shapes.
+    memory: Charge,
     /// The client's name, if it has given one.
     name: Option<Box<str>>,
     /// It is told when another channel takes that name.
@@ -89,6 +94,7 @@ impl Reception {
         metrics::gauge!("sharedview_channels").increment(1);
         Ok(Box::new(Reception {
             record: Record::new((gate.clone(), upstream.clone()), heartbeat, (encoding, is_gzipped)),
+            memory: gate.config.account.open(Class::Work),
             gate: gate.clone(),
             caller,
             stranger: None,
@@ -181,7 +187,10 @@ impl Reception {
             (_, false) => return Err(Close::malformed("the first frame must be `open`")),
             (ClientFrame::Open { .. }, true) => return Err(Close::malformed("the channel is open already")),
             (ClientFrame::Add(entry), true) => self.add(vec![entry], (None, None)).await?,
-            (ClientFrame::Remove { id }, true) => self.record.remove(id),
+            (ClientFrame::Remove { id }, true) => {
+                self.record.remove(id);
+                self.memory.record(self.record.len() * SHAPE_BYTES);
+            }
             (ClientFrame::Token { token, ids }, true) => self.renew(&token, ids).await?,
         }
         Ok(())
@@ -208,6 +217,8 @@ impl Reception {
             let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
             let authorized = self.gate.authorize_for_channel(url, token, &self.caller);
             let authorized = tokens.unless_refused(token.filter(|_| needs_token), authorized).await;
+            let authorized = authorized
+                .and_then(|it| Ok(self.memory.resize((self.record.len() + 1) * SHAPE_BYTES).map(|()| it)?));
             match authorized.and_then(|it| Ok((it, entry.start(cursor, self.refetches_windows)?))) {
                 Ok((authorized, start)) => self.record.add(entry.id, url, authorized, start),
                 Err(problem) => {

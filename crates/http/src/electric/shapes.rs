@@ -20,7 +20,7 @@ use crate::access::holder::sealed;
 use crate::access::newcomers::Asking;
 use crate::access::quota::Meter;
 use crate::access::warrant::Grant;
-use crate::admission::{Admission, check_expiry, confirm};
+use crate::admission::{Admission, check_expiry, confirm, with_payer};
 use crate::electric::comparison::ComparisonMemory;
 use crate::electric::events::Events;
 use crate::electric::growth::SmallerWindow;
@@ -123,7 +123,7 @@ impl Shapes {
             if continuation.mode == Mode::Events {
                 subscription.keep_shape(shape);
             }
-            self.continue_from(subscription, handle, continuation, grant, &meter)
+            self.continue_from(with_payer(subscription, grant), handle, continuation, grant, &meter)
         };
         let answer = asked.admit(&client, respond).await;
         check_expiry(grant)?;

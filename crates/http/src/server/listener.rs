@@ -67,8 +67,7 @@ impl Server {
     pub async fn run(self, stop: impl Future<Output = Duration>) {
         let descriptors = self.api.gate.config.max_connections + SPARE_CONNECTIONS;
         let free = Arc::new(Semaphore::new(descriptors));
-        let callers =
-            Callers::new(self.api.gate.config.max_connections, self.api.gate.config.anonymous_bytes);
+        let callers = Callers::new(&self.api.gate.config);
         let notice = async {
             let notice = stop.await;
             self.api.leaving.store(true, Ordering::Relaxed);

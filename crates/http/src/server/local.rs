@@ -24,7 +24,7 @@ pub struct LocalServer {
 
 impl LocalServer {
     pub fn new(config: Config, access: Access, node: Arc<dyn Node>) -> LocalServer {
-        let callers = Callers::new(config.max_connections, config.anonymous_bytes);
+        let callers = Callers::new(&config);
         LocalServer { api: Arc::new(Api::new(config, access, node)), callers }
     }
 

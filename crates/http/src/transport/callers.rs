@@ -17,9 +17,11 @@ use std::time::Duration;
 use futures::future::{AbortHandle, AbortRegistration};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
+use sv_limits::{Account, Class};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::config::Config;
 use crate::transport::drain::{Drain, DrainGroups};
 use crate::transport::problem::Problem;
 
@@ -32,10 +34,13 @@ const MAX_RECEIVED_BYTES: usize = 16 << 10;
 const NEWCOMER_BYTES: usize = 52 << 10;
 /// About what a queued response takes besides its body.
 const RESPONSE_BYTES: usize = 2048;
+/// What a connection that has authenticated is charged to the process's account.
+const CONNECTION_BYTES: usize = 11 << 10;
 
 /// The limits that all of a node's connections share.
 pub struct Callers {
     permits: Arc<Semaphore>,
+    account: Account,
     max_anonymous_bytes: usize,
     anonymous: Mutex<Anonymous>,
     /// How many of those have yet to be given their handshake, and so take almost no memory.
@@ -77,11 +82,11 @@ impl Anonymous {
 }
 
 impl Callers {
-    pub fn new(max_connections: usize, max_anonymous_bytes: usize) -> Arc<Callers> {
-        let permits = Arc::new(Semaphore::new(max_connections));
+    pub fn new(config: &Config) -> Arc<Callers> {
         Arc::new(Callers {
-            permits,
-            max_anonymous_bytes,
+            permits: Arc::new(Semaphore::new(config.max_connections)),
+            account: config.account.clone(),
+            max_anonymous_bytes: config.anonymous_bytes,
             anonymous: Mutex::default(),
             outside: AtomicUsize::new(0),
             drains: Mutex::default(),
@@ -139,9 +144,9 @@ pub struct Caller {
     pub secret: SecretProof,
     callers: Arc<Callers>,
     id: u64,
-    /// Set once the connection has authenticated. It counts towards the node's limit, and its user's if it had
+    /// Set once the connection has authenticated. It counts towards the node's limits, and its user's if it had
     /// a token.
-    permits: OnceLock<(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>)>,
+    permits: OnceLock<(OwnedSemaphorePermit, sv_limits::Charge, Option<OwnedSemaphorePermit>)>,
     received: AtomicUsize,
     /// Set if a limit on connections was reached, or the caller has sent too much without authenticating.
     must_close: AtomicBool,
@@ -181,8 +186,10 @@ impl Caller {
         };
         let on_node = take(&self.callers.permits);
         let on_node = on_node.map_err(|_| Problem::Unavailable("this node has too many connections"))?;
+        let memory = self.callers.account.reserve(Class::Work, CONNECTION_BYTES);
+        let memory = memory.inspect_err(|_| self.must_close.store(true, Relaxed))?;
         if let Ok(of_user) = user_limit.map(take).transpose() {
-            _ = self.permits.set((on_node, of_user));
+            _ = self.permits.set((on_node, memory, of_user));
             self.callers.anonymous.lock().remove(self.id);
             self.waker.wake();
         }

@@ -86,6 +86,12 @@ fn must_refetch(reason: &'static str, handle: Option<String>) -> Response {
     response
 }
 
+impl From<sv_limits::Full> for Problem {
+    fn from(_: sv_limits::Full) -> Problem {
+        Problem::Unavailable("this node has no memory for another client or query")
+    }
+}
+
 impl From<QueryError> for Problem {
     fn from(error: QueryError) -> Problem {
         Problem::Invalid(error.parameter, error.message)

@@ -25,6 +25,20 @@ fn caches_share_the_excess_by_their_sizes_and_free_no_more_than_they_have() {
 }
 
 #[test]
+fn a_cache_may_grow_to_the_mark_at_which_it_would_evict_and_work_counts_on_its_room() {
+    let account = Account::new(800);
+    let (_cache, mut work) = (account.reserve(Class::Cache, 400).unwrap(), account.open(Class::Work));
+    let mut with_work = |bytes| {
+        work.record(bytes);
+        (account.allowance(400), account.room_for_work(), account.is_full())
+    };
+    assert_eq!(
+        [100, 350, 351, 900].map(&mut with_work),
+        [(500, 700, false), (250, 450, false), (249, 449, true), (0, 0, true)]
+    );
+}
+
+#[test]
 fn a_user_is_held_to_both_limits_and_a_refusal_leaves_nothing_behind() {
     let process = Account::new(100);
     let [ada, ben] = [60, 60].map(|limit| process.child(limit));

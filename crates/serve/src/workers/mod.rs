@@ -169,7 +169,6 @@ impl Workers {
             let Some(this) = this.upgrade() else { continue };
             let elapsed = std::mem::replace(&mut measured, Instant::now()).elapsed();
             this.common.reports.set_gauges();
-            metrics::gauge!("sharedview_accounted_bytes").set(this.common.config.account.used() as f64);
             let placement = &mut *this.placement.lock();
             busy.resize(this.iter().count(), [Share::default(); 2]);
             for (worker, [busy, running]) in this.iter().zip(&mut busy) {

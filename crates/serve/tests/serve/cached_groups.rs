@@ -1,12 +1,14 @@
 //! What it costs to open the queries of a screen, and to come back to them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use sv_model::{Change, Position, Row, TableId};
 use sv_query::{Narrowing, Shape, Window};
 use sv_serve::{Admitted, Config, Received, Refusal, Resumption, Serve, admit};
+use tokio::time::sleep;
 
-use crate::stories::{TASKS, TEAM_PROJECTS, kestrel, pass_time, put};
+use crate::stories::{TASKS, TEAM_PROJECTS, kestrel, live, pass_time, put};
 use crate::world::{World, shape, values};
 
 /// The last three tasks of two projects that pass a client's filter.
@@ -180,13 +182,37 @@ async fn a_lens_fills_its_groups_at_its_first_read_even_without_a_filter_that_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn recent_changes_make_way_for_queries() {
+    let (world, account) = (kestrel(), sv_limits::Account::new(2 << 20));
+    let config = Config { account: account.clone(), cached_row_bytes: 0, ..Config::default() };
+    let serve = world.serve(config).await;
+    let _live = live(&serve, "project = 0").await;
+    for id in 0..20_000 {
+        world.commit([put(TASKS, id, 0, 1)]);
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(account.cached() > account.limit() / 2 && !account.is_full(), "{account:?}");
+    let mut held = Vec::new();
+    while let Ok(subscription) =
+        serve.subscribe(&shape("tasks", &format!("project = {}", held.len() + 1))).await
+    {
+        held.push(subscription);
+        assert!(held.len() < 5000, "subscriptions are not charged");
+        world.commit([]);
+        sleep(Duration::from_millis(5)).await;
+    }
+    assert!(held.len() > 500 && account.cached() < account.limit() / 8, "{} and {account:?}", held.len());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_memory_is_full_keeps_its_queries_and_refuses_new_ones_until_there_is_room() {
     let (world, config) = (kestrel(), Config::default());
     let serve = world.serve(config.clone()).await;
     let _held = serve.subscribe(&shape("tasks", "project = 1")).await.unwrap();
-    config.account.note_measurement(config.account.limit() + 1);
+    let mut rest = config.account.open(sv_limits::Class::Work);
+    rest.record(config.account.limit());
     assert!(serve.subscribe(&shape("tasks", "project = 1")).await.is_ok());
     assert!(matches!(serve.subscribe(&shape("tasks", "project = 2")).await, Err(Refusal::Unavailable(_))));
-    config.account.note_measurement(0);
+    drop(rest);
     assert!(serve.subscribe(&shape("tasks", "project = 2")).await.is_ok());
 }

@@ -25,6 +25,7 @@ pub use arguments::{ClusterArguments, NatsArguments, Role};
 
 use crate::arguments::{ServeArguments, check_secret_length};
 use crate::health::{ClusterView, HealthCheck};
+use crate::memory::Memory;
 use crate::roles::{Roles, http_config, log_config, serve_config, start_ingest, start_store};
 use crate::{status, top};
 
@@ -96,6 +97,7 @@ impl Membership {
 
 pub async fn start(
     arguments: &ServeArguments,
+    memory: &Memory,
     users: Users,
 ) -> Result<(Roles, Arc<HealthCheck>, Membership)> {
     let flags = &arguments.cluster;
@@ -126,13 +128,15 @@ pub async fn start(
         }
     }
     if flags.has(Role::Store) {
-        roles.store =
-            Some(start_store(arguments, None, log.clone(), cluster.clone(), cluster.clone()).await?);
+        roles.store = Some(
+            start_store((arguments, memory), None, log.clone(), cluster.clone(), cluster.clone()).await?,
+        );
     }
     let mut relay = None;
     if flags.has(Role::Serve) {
-        let serve = Serve::start(serve_config(arguments)?, log.clone(), cluster.clone(), cluster.clone());
-        let workers = Workers::start(serve, &http_config(arguments)?);
+        let serve =
+            Serve::start(serve_config(arguments, memory)?, log.clone(), cluster.clone(), cluster.clone());
+        let workers = Workers::start(serve, &http_config(arguments, memory)?);
         relay = listener.is_some().then(|| Relay::start(workers.clone()));
         roles.serving = Some((Upstream::Workers(workers), cluster.clone()));
     } else if flags.has(Role::Edge) {
@@ -161,7 +165,7 @@ pub async fn start(
     let listing =
         Listing::start(nats.node_list(), status::list_entry(&roles, node.announcement()), &mut tasks);
     let health = HealthCheck::start(
-        roles.clone(),
+        (roles.clone(), memory.clone()),
         log,
         Some(ClusterView { roster: roster.clone(), nats, peers: cluster.clone(), dialer, links }),
         cluster.clone(),

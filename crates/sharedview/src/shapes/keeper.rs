@@ -26,6 +26,7 @@ use super::record::{GIVEN, LastGiven, RECORD, Record, recall, save};
 use super::schema::{Database, Schema, Serving};
 use super::typos;
 use crate::arguments::ServeArguments;
+use crate::sizes::Sizes;
 
 const ROUND: Duration = Duration::from_millis(500);
 /// A node starts without the check if Postgres takes longer than this.
@@ -111,7 +112,11 @@ impl Keeper {
         let earlier =
             earlier.filter(|it| !is_other_pool(it, &own.version)).map(|it| LoadedShapes::stored(it, &own));
         let (tables, max_window_rows) = (&arguments.access.tables, arguments.limits.max_window_rows);
-        let in_force = Arc::new(ShapesInForce::new(own.clone(), earlier, arguments.limits.view_bytes));
+        let in_force = Arc::new(ShapesInForce::new(
+            own.clone(),
+            earlier,
+            Sizes::of(&arguments.limits)?.view_bytes(&arguments.limits),
+        ));
         let is_in_cluster = !arguments.is_single_process();
         if is_in_cluster {
             in_force.join_cluster();

@@ -8,6 +8,8 @@ mod hidden_rows;
 mod hoarding;
 mod lapses;
 mod large_frames;
+#[cfg(target_os = "linux")]
+mod memory;
 mod narrowing;
 mod newcomers;
 mod opening;

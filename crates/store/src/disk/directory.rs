@@ -233,6 +233,10 @@ impl DirectoryVolume {
 }
 
 impl Volume for DirectoryVolume {
+    fn cached_bytes(&self) -> usize {
+        (self.database.cache_size() + self.database.write_buffer_size()) as usize
+    }
+
     fn scan(&self, keys: Range<&[u8]>, visit: Visit<'_>) -> Result<(), DiskError> {
         for entry in self.map.range(keys) {
             let (key, value) = entry.into_inner().map_err(failed_read_of_tree)?;

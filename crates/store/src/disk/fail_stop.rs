@@ -38,6 +38,10 @@ impl Volume for FailStop {
         self.attempt(|| self.volume.sync())
     }
 
+    fn cached_bytes(&self) -> usize {
+        self.volume.cached_bytes()
+    }
+
     fn nonce(&self) -> u64 {
         self.volume.nonce()
     }

@@ -108,6 +108,11 @@ pub trait Volume: Send + Sync + 'static {
     /// is not mistaken for what another directory, or another life of this one, has written.
     fn nonce(&self) -> u64;
 
+    /// The memory that it has for what was read or written lately.
+    fn cached_bytes(&self) -> usize {
+        0
+    }
+
     fn files(&self) -> Result<Vec<u64>, DiskError>;
 
     /// Creates the file if necessary. Files have no checksums of their own, so readers must verify what they read.

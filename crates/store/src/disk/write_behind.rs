@@ -136,6 +136,10 @@ impl Volume for WriteBehind {
         self.shared.volume.sync()
     }
 
+    fn cached_bytes(&self) -> usize {
+        self.shared.volume.cached_bytes() + self.shared.queue.lock().bytes
+    }
+
     fn nonce(&self) -> u64 {
         self.shared.volume.nonce()
     }

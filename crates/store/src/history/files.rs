@@ -76,6 +76,11 @@ impl SegmentFiles {
         SegmentFiles { volume, cache: new_cache(cache_bytes), blocks: new_cache(cache_bytes) }
     }
 
+    pub fn cached_bytes(&self) -> usize {
+        let indexes = self.cache.lock().weight();
+        (indexes + self.blocks.lock().weight()) as usize
+    }
+
     pub fn cached_block(&self, key: BlockKey) -> Option<Arc<IndexedBlock>> {
         self.blocks.lock().get(&key).cloned()
     }

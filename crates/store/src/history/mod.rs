@@ -148,6 +148,10 @@ impl History {
         Ok(History { files, config: config.clone(), segments, appending: Default::default(), sealing })
     }
 
+    pub fn cached_bytes(&self) -> usize {
+        self.files.cached_bytes()
+    }
+
     /// The records must be in order, and each must name all of its groups that are in the shards.
     pub fn append(
         &self,

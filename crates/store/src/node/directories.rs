@@ -106,7 +106,8 @@ async fn obtain(session: &Arc<StoreSession>, means: Means, id: ArrangementId) ->
     }
     // No directory takes over half of the room that is left.
     let limit_bytes =
-        session.context.config.directory_bytes.saturating_sub(replica.directories.bytes_without(id)) / 2;
+        session.context.config.directory_bytes.saturating_sub(replica.directories.bytes_without(Some(id)))
+            / 2;
     let most_keys = limit_bytes / KEY_BYTES;
     let Collecting { arrangement, since, missed } =
         session.work(move |replica| Directories::begin(replica, id, most_keys)).await?;

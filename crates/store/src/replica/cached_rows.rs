@@ -44,7 +44,8 @@ pub type KeyedRows = Vec<(Key, Row)>;
 /// The bounds that all cached groups share.
 pub struct RowCache {
     bytes: AtomicUsize,
-    max_bytes: usize,
+    /// It is less than the configured bound while the process is short of memory.
+    max_bytes: AtomicUsize,
     max_group_bytes: usize,
     allowance: AtomicI64,
     writes_per_second: i64,
@@ -56,7 +57,7 @@ impl RowCache {
         let writes_per_second = i64::from(config.row_writes_per_second);
         Arc::new(RowCache {
             bytes: AtomicUsize::new(0),
-            max_bytes: config.cached_row_bytes,
+            max_bytes: config.cached_row_bytes.into(),
             max_group_bytes: (config.cached_row_bytes / GROUP_FRACTION).min(config.cached_group_bytes),
             allowance: AtomicI64::new(SAVED_SECONDS * writes_per_second),
             writes_per_second,
@@ -68,19 +69,27 @@ impl RowCache {
         self.bytes.load(Relaxed)
     }
 
+    pub fn max_bytes(&self) -> usize {
+        self.max_bytes.load(Relaxed)
+    }
+
+    pub fn set_max_bytes(&self, bytes: usize) {
+        self.max_bytes.store(bytes, Relaxed);
+    }
+
     /// Whether a group of this size may enter the cache. It leaves some room for those inside to grow.
     pub fn admits(&self, group_bytes: u64) -> bool {
-        group_bytes < self.max_group_bytes as u64 / 4 * 3 && self.bytes() < self.max_bytes / 32 * 31
+        group_bytes < self.max_group_bytes as u64 / 4 * 3 && self.bytes() < self.max_bytes() / 32 * 31
     }
 
     /// Whether some groups should leave.
     pub fn is_nearly_full(&self) -> bool {
-        self.bytes() > self.max_bytes / 32 * 30
+        self.bytes() > self.max_bytes() / 32 * 30
     }
 
     /// Whether idle bases should go to the shelf.
     pub fn is_large(&self) -> bool {
-        self.bytes() > self.max_bytes / UNSHELVED_FRACTION
+        self.bytes() > self.max_bytes() / UNSHELVED_FRACTION
     }
 
     /// Returns the same base, with its blocks on the shelf. It is `None` if they do not all fit.
@@ -333,7 +342,7 @@ impl CachedRows {
     /// Whether it may stay in the cache with one more row.
     pub fn has_room_for(&self, row: Option<&Row>) -> bool {
         let bytes = self.versions.base_bytes + row.map_or(0, |row| row.encoded().len());
-        bytes <= self.cache.max_group_bytes && self.cache.bytes() <= self.cache.max_bytes
+        bytes <= self.cache.max_group_bytes && self.cache.bytes() <= self.cache.max_bytes()
     }
 
     /// Takes the next change, and returns whether the caller must write it to the disk. A fill's rows have position zero.

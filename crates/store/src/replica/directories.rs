@@ -94,9 +94,9 @@ impl Directories {
         self.with(id, take).unwrap_or_default()
     }
 
-    /// The size of the directories of all other arrangements.
-    pub fn bytes_without(&self, id: ArrangementId) -> usize {
+    /// The size of the directories of all arrangements but that one.
+    pub fn bytes_without(&self, id: Option<ArrangementId>) -> usize {
         let bytes = |keys: &Keys| if let Keys::Complete(it) = keys { it.keys.bytes() } else { 0 };
-        self.0.lock().iter().filter(|(other, _)| **other != id).map(|(_, (_, keys))| bytes(keys)).sum()
+        self.0.lock().iter().filter(|(other, _)| Some(**other) != id).map(|(_, (_, keys))| bytes(keys)).sum()
     }
 }

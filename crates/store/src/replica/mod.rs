@@ -32,6 +32,7 @@ mod filtering;
 mod first_key_steps;
 mod intake;
 mod later_changes;
+mod memory;
 mod old_rows;
 mod ordered;
 mod read;
@@ -56,8 +57,9 @@ pub use intake::Intake;
 use parking_lot::Mutex;
 pub use read::{PageBuilder, ReadOutcome};
 pub use resident::long_key_bytes;
+use sv_limits::{Charge, Class};
 use sv_model::{Batch, Checkpoint, CommitTime, CommitTimes, Epoch, Mark, Position, SourceHistory, planted};
-use sv_ports::{CommitsRead, Outage, Page, Read, ResumePoint, Shard, ShardSet, StoreError, Want};
+use sv_ports::{CommitsRead, Outage, Page, Read, ResumePoint, SHARDS, Shard, ShardSet, StoreError, Want};
 pub use writer::RowsVersion;
 
 use crate::Config;
@@ -75,7 +77,7 @@ use writer::{LogProgress, Writer};
 
 /// Each opening of the disk takes this many bits' worth of new numbers for its spaces and resident groups.
 const NUMBER_BITS: u32 = 36;
-/// Each save looks at the cached groups of this many shards.
+/// Each save looks at the cached groups of this many shards, and of more while the cache is over its bound.
 const TENDED_SHARDS: usize = 16;
 
 pub struct Replica {
@@ -99,6 +101,7 @@ pub struct Replica {
     undos: Mutex<Undos>,
     old_rows: Mutex<OldRows>,
     sorted_keys: SortedKeys,
+    charge: Mutex<Charge>,
     next_tended: AtomicU8,
     saved: Mutex<SavedState>,
 }
@@ -162,6 +165,7 @@ impl Replica {
             undos: Mutex::default(),
             old_rows: Mutex::default(),
             sorted_keys: SortedKeys::new(config.sorted_key_bytes),
+            charge: Mutex::new(config.account.open(Class::Cache)),
             next_tended: AtomicU8::new(0),
             saved: Mutex::new(saved),
         };
@@ -299,6 +303,7 @@ impl Replica {
         let uptime = saved.uptime + elapsed;
         self.resident.evict(|| self.writer())?;
         self.resident.cache.add_allowance(elapsed);
+        self.settle_memory();
         self.tend_cache()?;
         self.undos.lock().age(elapsed);
         self.old_rows.lock().age(elapsed);
@@ -335,7 +340,8 @@ impl Replica {
     /// Makes room in the cache of rows if it is nearly full, and spends any spare writes on unwritten groups.
     fn tend_cache(&self) -> Result<(), DiskError> {
         let cache = &self.resident.cache;
-        for _ in 0..TENDED_SHARDS {
+        for _ in (0..SHARDS).take_while(|tended| *tended < TENDED_SHARDS || cache.bytes() > cache.max_bytes())
+        {
             let shard = Shard(self.next_tended.fetch_add(1, Relaxed));
             if cache.is_large() {
                 self.resident.shelve(shard);

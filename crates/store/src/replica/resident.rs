@@ -61,7 +61,7 @@ pub struct Totals {
     pub groups: u64,
     groups_with_rows: u64,
     /// The number of groups, where one with a long key counts as several.
-    weight: u64,
+    pub(super) weight: u64,
     pub bytes: u64,
 }
 

@@ -136,7 +136,8 @@ pub struct SortedKeys {
     orders: Mutex<BTreeMap<Order, Arc<OrderIndex>>>,
     /// Readers add to it as their runs grow, and it is counted afresh whenever runs are dropped.
     bytes: AtomicUsize,
-    max_bytes: usize,
+    /// It is less than the configured bound while the process is short of memory.
+    max_bytes: AtomicUsize,
     /// It falls while the runs that are in use do not fit. Every group then keeps its first keys, which are read most.
     run_limit: AtomicUsize,
     /// The clock by which runs age. It ticks with each save.
@@ -159,7 +160,7 @@ impl Sorting<'_> {
     /// Notes the run's size, and returns its limit. That is what the others leave, or else an equal share.
     pub fn limit(&mut self, run: &SortedRun) -> usize {
         let (count, total) = &mut *self.keys.sorting.lock();
-        let (room, others) = (self.keys.max_bytes / 2, *total - self.bytes);
+        let (room, others) = (self.keys.max_bytes() / 2, *total - self.bytes);
         let limit =
             room.saturating_sub(others).max(room / *count).clamp(SMALLEST_RUN_LIMIT, self.keys.run_limit());
         self.bytes = run.bytes.min(limit);
@@ -181,7 +182,7 @@ impl SortedKeys {
         SortedKeys {
             orders,
             bytes,
-            max_bytes,
+            max_bytes: max_bytes.into(),
             run_limit: (max_bytes / 2).into(),
             tick,
             frontiers,
@@ -196,6 +197,19 @@ impl SortedKeys {
 
     pub fn bytes(&self) -> usize {
         self.bytes.load(Relaxed)
+    }
+
+    fn max_bytes(&self) -> usize {
+        self.max_bytes.load(Relaxed)
+    }
+
+    /// Changes the bound, and makes room if it must.
+    pub fn set_max_bytes(&self, bytes: usize) {
+        self.max_bytes.store(bytes, Relaxed);
+        self.run_limit.fetch_min(bytes / 2, Relaxed);
+        if self.bytes() > bytes {
+            self.make_room();
+        }
     }
 
     pub fn begin_sort(&self) -> Sorting<'_> {
@@ -213,12 +227,15 @@ impl SortedKeys {
 
     /// Accounts for runs that have grown, and makes room if it must. The caller must hold no lock of the cache.
     pub fn grow(&self, bytes: usize) {
-        if bytes == 0 || self.bytes.fetch_add(bytes, Relaxed) + bytes <= self.max_bytes {
-            return;
+        if bytes > 0 && self.bytes.fetch_add(bytes, Relaxed) + bytes > self.max_bytes() {
+            self.make_room();
         }
+    }
+
+    fn make_room(&self) {
         let Some(_sweeping) = self.sweeping.try_lock() else { return };
         let mut idle = LONGEST_IDLE;
-        while self.sweep(idle) > self.max_bytes / 4 * 3 && idle > 0 {
+        while self.sweep(idle) > self.max_bytes() / 4 * 3 && idle > 0 {
             if idle <= SHORTEST_IDLE && self.run_limit() > SMALLEST_RUN_LIMIT {
                 self.run_limit.store(self.run_limit() / 4, Relaxed);
             } else {
@@ -237,8 +254,8 @@ impl SortedKeys {
         {
             self.sweep(LONGEST_IDLE);
         }
-        if self.bytes() < self.max_bytes / 2 {
-            self.run_limit.store((2 * self.run_limit()).min(self.max_bytes / 2), Relaxed);
+        if self.bytes() < self.max_bytes() / 2 {
+            self.run_limit.store((2 * self.run_limit()).min(self.max_bytes() / 2), Relaxed);
         }
     }
 

@@ -33,6 +33,28 @@ async fn a_page_ends_when_its_keys_do_not_fit_however_many_rows_are_asked_for() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn keys_and_rows_are_charged_and_make_way_for_other_work() {
+    let account = sv_limits::Account::new(4 << 20);
+    let (cluster, _) = alone(Config { account: account.clone(), ..Config::default() }).await;
+    let at = (0..100).map(|a| cluster.database.put(a * 200..(a + 1) * 200, a)).max().unwrap();
+    let read_all = async || {
+        for groups in (0..5).flat_map(|_| 0..100).map(|a| by_a(a..a + 1)) {
+            let (read, want) = (cluster.request(&groups, by_payload(at, 10), 1 << 20), by_payload(at, 10));
+            let page = cluster.call(0, async |node| node.read(read.clone()).await).await.unwrap().unwrap();
+            assert!(page.items == cluster.database.state.lock().answer(&groups, &want)[..10]);
+        }
+        tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+        account.cached()
+    };
+    let before = read_all().await;
+    let mut work = account.open(sv_limits::Class::Work);
+    work.record(account.limit());
+    let (during, _) = (read_all().await, drop(work));
+    let after = read_all().await;
+    assert!(during <= account.limit() / 8 && 2 * during < before.min(after), "{before}, {during}, {after}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_page_scans_its_group_once_even_if_the_cache_has_no_room() {
     let (cluster, disk) = alone(Config { sorted_key_bytes: 4 << 10, ..Config::default() }).await;
     let (groups, at) = (by_a(0..1), cluster.database.put(0..2000, 0));

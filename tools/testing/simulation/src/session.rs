@@ -33,6 +33,7 @@ pub fn config() -> Config {
         page_timeout: PATIENCE,
         max_connections: 1000,
         anonymous_bytes: 1 << 20,
+        account: sv_http::Account::new(8 << 30),
         first_sync_bytes: 64 << 20,
         page_bytes: 1 << 20,
         // A channel needs none of the rest.

@@ -36,6 +36,7 @@ pub fn http_config() -> Config {
         page_timeout: long,
         max_connections: 100_000,
         anonymous_bytes: 1 << 30,
+        account: sv_http::Account::new(8 << 30),
         first_sync_bytes: 1 << 30,
         page_bytes: 1 << 16,
         cache_max_age: Duration::ZERO,

@@ -22,6 +22,7 @@ fn config() -> Config {
         cache_max_age: time,
         max_connections: size,
         anonymous_bytes: size,
+        account: sv_http::Account::new(8 << 30),
         first_sync_bytes: size,
         page_bytes: size,
         compress: false,

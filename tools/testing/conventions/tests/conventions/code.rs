@@ -18,7 +18,7 @@ const LAYERS: [(&str, &[&str]); 18] = [
     ("sort", &[]),
     ("rows", &["model", "expr", "limits", "ports"]),
     ("serve", &["model", "query", "engine", "limits", "lens", "collation", "ports", "rows"]),
-    ("store", &["model", "expr", "collation", "ports"]),
+    ("store", &["model", "expr", "limits", "collation", "ports"]),
     ("ingest", &["model", "ports", "sort"]),
     ("log", &["model", "ports"]),
     ("jetstream", &["model", "ports", "log"]),

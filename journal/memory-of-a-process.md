@@ -1,0 +1,70 @@
+# Holding a process to `--memory`
+
+## The problem
+
+Five reviews by models broke `--memory` at `abec9e5b`, each in its own way. [The bug's entry](bugs/memory-flag-bounded-little.md) has their scripts. Three things were missing:
+
+- The store's caches had fixed bounds of over 2 GiB, and no account.
+- Subscriptions, a channel's shapes, conversations, connections and related rows charged nothing.
+- Memory that nobody charged counted for seven eighths of the limit at most, so it could never fill the node. That cap was the cure for [a node that stayed full for good](bugs/full-node-stays-full.md).
+
+All figures below are from single runs of a debug build with optimisation, on four cores of a busy machine.
+
+## What nobody charges
+
+From outside, memory that is in use looks the same as memory that the allocator keeps. The first must stop new queries, and the second must not, since they can use it.
+
+| option | |
+|---|---|
+| Count all that is resident | It was the first design. One large transaction left a node full for good. |
+| Cap it at seven eighths | It was the second. Nothing that is uncharged can then fill the node. |
+| Ask the allocator | Mimalloc 3.7 counts its live bytes at no cost, and we expected this to settle it. But it updates a page's count only when the page changes hands. We allocated 255 MiB in small blocks, freed nine in ten, and allocated half as many again. It said 40 MiB where 150 were live. If another thread did the freeing, it said 227 where 40 were. |
+| Wrap the allocator in a counter | It costs every allocation, and needs unsafe code or another dependency. Not built. |
+| **Hold a large process to not growing** | Chosen. |
+
+A process is *high* while it has over seven eighths of its limit. It is then charged all that is resident, less the most that has been charged since it became high, so whatever ends or is evicted makes room. If it does not grow by a thirty-second of its bound for 2 s, a quarter of the limit is left for queries, however large it is. If it then grows again, that was no spare memory, so it is full again, and the pause doubles. The pause begins afresh when half of the work has ended, or after a minute without growth.
+
+So queries that charge a hundredth of their real size take a process about 3% further with each doubling. In the unit test that is under half of the limit in an hour, where it had no bound. Everything that we know of is charged, so this is only for what we have missed.
+
+We first took the quarter from the limit alone, and charged the store's fixed caches as work. Those can be over a quarter of a small limit, so an idle node could again have stayed full. The quarter is now left beside whatever the caches hold.
+
+## What is charged
+
+| | charged | measured |
+|---|--:|--:|
+| A plain query on a channel, with its own subscription | 3 KiB | 2.6 to 3.0 KiB |
+| One more client of a query, on a channel | 1.5 KiB | 1.1 KiB |
+| A query with a plan of its own, of ten conditions | 27 KiB | 32 KiB |
+| A conversation, and a connection | 4 and 11 KiB | Not measured. The second is the manual's figure for an edge. |
+
+Subscriptions and plans are counted at each tick, so they have no charge of their own to carry. New queries stop at fifteen sixteenths of the limit. The rest is for the clients of open queries, and for what those queries need.
+
+The engine has no account, since it is a state machine that the simulation replays. It is already told at each tick what the other workers leave of each limit. It is now told in the same input what the account leaves. Its caches and the tails shrink to that, and views stop loading. The store does likewise at each save, for its sort keys and rows. Each cache keeps a thirty-second of the limit, because a node with no tails or no sort keys needs more memory for its reads than it has saved.
+
+The LSM tree's cache, the history's, the directories and the tables of groups cannot shrink, or are not worth it. They are charged, and their bounds are small parts of the limit.
+
+## The defaults
+
+| bound | part of `--memory` | has its former size from |
+|---|--:|--:|
+| `--view-bytes` | 1/2 | 4 GiB |
+| `--row-cache-bytes` | 1/4 | 6 GiB |
+| `--first-sync-bytes`, `--anonymous-bytes` | 1/4 | 1 GiB |
+| `--sort-bytes`, `--window-bytes` | 1/8 | 4 GiB |
+| `--buffer-bytes` | 1/16 | 2 GiB |
+| The tree's cache | 1/8 | 512 MiB |
+| The history's caches, the directories, shared rows of first syncs | 1/16 | 1.5, 2 and 1 GiB |
+| Resident groups | one for each KiB | 2 GiB |
+| The engine's reads and pages in hand | in proportion | 1 GiB |
+
+They add up to more than the whole, since few loads use them all, and the account makes them share.
+
+The 256 MiB beside `--memory` stay, because a node that was started with `--memory 64MiB` would otherwise be full at once. They come off the default instead. An account has at least 64 MiB, taken from those 256, so a tiny `--memory` only turns the serve role's cache of rows off, as it did.
+
+A node of a cluster with under 2 GiB now does without huge pages, and has the allocator give memory back promptly, as a single process does. Huge pages [save 7% of the CPU](with-postgres.md), and make a small process up to 70% larger.
+
+## One user's related rows
+
+A follower is weighed whenever it runs: its references, its part of its party's watches, and the rows and events that it holds. The weights are summed by user. A request is refused once the user's *other* queries have an eighth of `--view-bytes`. A query that is going live may go on to twice that, and one that is live to three times. With one bound for all, a catch-up that has nothing to do would succeed, its follower would fail to open, and the client would catch up for ever and never be told.
+
+That alone took the script from 3 GiB to 1.8. We had taken the references for the bulk, and it was the pages: each of 900 followers asked for a megabyte of its own rows at once, and a page weighs nothing until its follower has it. So followers now take turns to ask, eight for a user and 128 for a table. One bound for the whole worker would let a locked table hold up every other. With that the peak was 277 MiB.
