@@ -14,7 +14,7 @@ Nothing rolled back when `BEGIN` failed, so every later `BEGIN` met the same tra
 
 The store rolls back and begins again. That alone could lose a pending write. A client that is closing may share its connection with the next one, and its `COMMIT` would then succeed in the other's transaction, after its own statements had been undone.
 
-So the store first waits for the transactions of other stores in this process. One that has had no statement answered for a second is rolled back, and fails at its next statement. One queue for all stores was rejected, since a store that hangs would stop the others.
+So the store first waits for the transactions of other stores in this process. One that has had no statement answered for a second is rolled back, and fails at its next statement. No other store begins one meanwhile. The first version lacked that, and waited for ever in a checker whose 36 stores were never all idle. One queue for all stores was rejected, since a store that hangs would stop the others.
 
 ## Cost
 
@@ -22,4 +22,4 @@ None while `BEGIN` succeeds. A stalled transaction on another connection may be 
 
 ## Tests
 
-`sqlite.test.ts` has the open transaction, and two stores on one connection.
+`sqlite.test.ts` has the open transaction, two stores on one connection, and busy stores on others.

@@ -66,3 +66,22 @@ for (const stalls of [false, true]) {
     assert.deepEqual([await first, await later.owners()], [!stalls, stalls ? ["writes 2"] : ["writes 1", "writes 2"]])
   })
 }
+
+test("stores that are always busy on other connections neither delay a rollback nor suffer from it", async () => {
+  let [isDone, writes] = [false, 0]
+  const busy = [1, 2, 3].map(async (turns) => {
+    const database = new sqlite.Database()
+    const records = recordsOn(async (sql, values) => {
+      for (let turn = 0; turn < turns; turn++) await new Promise(setImmediate)
+      return database.all(sql, values)
+    })
+    while (!isDone && writes++ < 300) await records.write("rows ada", headOf("busy"))
+  })
+  while (writes < 10) await new Promise(setImmediate)
+  const database = new sqlite.Database()
+  database.exec("BEGIN")
+  await recordsOn((sql, values) => database.all(sql, values)).owners()
+  isDone = true
+  await Promise.all(busy)
+  assert(writes < 20, `it has waited for ${writes} writes`)
+})

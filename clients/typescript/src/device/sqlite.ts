@@ -5,6 +5,8 @@ import type { RunSql } from "./sql.js"
 
 /** In milliseconds. How long a transaction that is in the way may have no statement answered before it counts as abandoned. */
 const ABANDONED_AFTER = 1000
+/** A driver that hangs holds up other stores for no longer than this. */
+const RECOVERY_TIME = 5000
 
 interface Transaction {
   readonly ended: AbortController
@@ -15,6 +17,8 @@ interface Transaction {
 
 /** Those of all stores. A client that is closing may share its connection with the next one. */
 const underWay = new Set<Transaction>()
+/** While a store's `BEGIN` has failed, the others begin nothing, so that it can tell an abandoned transaction from theirs. */
+let recovery: Promise<void> | undefined
 
 export class Sqlite {
   #last: Promise<unknown> = Promise.resolve()
@@ -27,15 +31,13 @@ export class Sqlite {
       // By default a deletion only marks its pages as free, and a journal that is used again keeps its old pages.
       this.#isSecure ||=
         (await this.#try("PRAGMA secure_delete = ON")) && (await this.#try("PRAGMA journal_size_limit = 0"))
-      await this.#begin()
-      const own: Transaction = { ended: new AbortController(), statements: 0 }
+      const own = await this.#begin()
       const run: RunSql = async (sql, parameters) => {
         if (own.isUndone) throw new Error("another store on this connection has rolled the transaction back")
         const rows = await this.run(sql, parameters)
         own.statements++
         return rows
       }
-      underWay.add(own)
       try {
         const result = await work(run)
         await run("COMMIT", [])
@@ -45,8 +47,7 @@ export class Sqlite {
         if (!own.isUndone) await this.#try("ROLLBACK")
         throw error
       } finally {
-        underWay.delete(own)
-        own.ended.abort()
+        end(own)
       }
     })
   }
@@ -68,13 +69,22 @@ export class Sqlite {
   }
 
   /** The connection may have outlived a page that was reloaded in a transaction, or a `ROLLBACK` may have been lost. */
-  async #begin() {
-    if (await this.#try("BEGIN IMMEDIATE")) return
-    const stalled = new Set<Transaction>()
-    // This also meets those that begin meanwhile.
-    for (const other of underWay) if (await stalls(other)) stalled.add(other)
-    if (await this.#try("ROLLBACK")) for (const other of stalled) other.isUndone = underWay.delete(other)
-    await this.run("BEGIN IMMEDIATE", [])
+  async #begin(): Promise<Transaction> {
+    while (recovery) await recovery
+    const first = start()
+    if (await this.#try("BEGIN IMMEDIATE")) return first
+    end(first)
+    while (recovery) await recovery
+    const recovered = new AbortController()
+    recovery = sleep(RECOVERY_TIME, recovered.signal).then(() => (recovery = undefined))
+    try {
+      const stalled = await Promise.all(Array.from(underWay, stalls))
+      if (await this.#try("ROLLBACK")) for (const other of stalled) if (other) other.isUndone = underWay.delete(other)
+      await this.run("BEGIN IMMEDIATE", [])
+      return start()
+    } finally {
+      recovered.abort()
+    }
   }
 
   async #try(sql: string): Promise<boolean> {
@@ -93,12 +103,23 @@ export class Sqlite {
   }
 }
 
-/** Waits until the transaction ends or stalls. */
-async function stalls(transaction: Transaction): Promise<boolean> {
+function start(): Transaction {
+  const transaction = { ended: new AbortController(), statements: 0 }
+  underWay.add(transaction)
+  return transaction
+}
+
+function end(transaction: Transaction) {
+  underWay.delete(transaction)
+  transaction.ended.abort()
+}
+
+/** Waits until the transaction ends, or else returns it once it has stalled. */
+async function stalls(transaction: Transaction): Promise<Transaction | undefined> {
   const { signal } = transaction.ended
   for (let seen = -1; seen < transaction.statements && !signal.aborted;) {
     seen = transaction.statements
     await sleep(ABANDONED_AFTER, signal)
   }
-  return !signal.aborted
+  return signal.aborted ? undefined : transaction
 }
