@@ -1,5 +1,6 @@
 //! The state machine: it takes each input to the part that it is for.
 
+mod audiences;
 mod relations;
 mod scopes;
 

@@ -116,7 +116,7 @@ pub use interface::{
     Counters, Effect, Ending, Fetch, FetchId, Fetched, Identity, Input, LATEST, ReadFailure, ReadRequest,
     Reason, Statistics,
 };
-pub use progress::Progress;
+pub use progress::{Progress, Span};
 pub use related::{OPENING_ROWS, Page as RelatedPage};
 pub use subscriptions::{identity, plan_ending};
 pub use tallies::Reached;

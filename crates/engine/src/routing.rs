@@ -58,6 +58,10 @@ impl Subscribers {
         self.by_key[path.0].keys()
     }
 
+    pub fn count(&self, path: PathId, key: &Key) -> usize {
+        self.by_key[path.0].count(key.encoded())
+    }
+
     pub fn has(&self, path: PathId, key: &Key) -> bool {
         self.by_key[path.0].has(key.encoded())
     }

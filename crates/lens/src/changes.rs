@@ -72,14 +72,19 @@ impl Memory {
 
     /// Keeps a window that has been made of rows which were read.
     pub(crate) fn remember(&mut self, lens: &Lens, draft: &mut Draft<'_>) {
-        let mut window = Window::default();
-        window.has_whole_rows = self.needs_deleted_rows
-            || lens.plan.replica == ReplicaMode::Full
-            || draft.has_many_groups
-            || self.misses >= MOST_MISSES;
         self.window = None;
-        if window.set(lens, draft, self.is_moving).is_some() {
-            self.window = Charged::new(self.account(), Class::Work, window).ok().map(Box::new);
+        let (whole, keys) = (self.commons.whole_rows(), self.commons.account());
+        let ways = (self.misses >= MOST_MISSES).then_some((true, whole)).into_iter().chain([(false, keys)]);
+        for (has_whole_rows, account) in ways {
+            let mut window = Window::default();
+            window.has_whole_rows = has_whole_rows;
+            window.sends_deleted_rows = self.needs_deleted_rows || lens.plan.replica == ReplicaMode::Full;
+            let fence = draft.fence.clone();
+            let kept = window.set(lens, draft, self.is_moving);
+            if let Some(Ok(window)) = kept.map(|()| Charged::new(account, Class::Work, window)) {
+                return self.window = Some(Box::new(window));
+            }
+            draft.fence = fence;
         }
     }
 

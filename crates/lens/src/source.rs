@@ -39,6 +39,9 @@ impl From<EvalError> for GivesUp {
 pub trait Commons: Send + Sync {
     fn account(&self) -> &Account;
 
+    /// The part of that in which windows keep the rows that the row cache lacks.
+    fn whole_rows(&self) -> &Account;
+
     /// A scope's change as a query sends it. All the queries of one format should get the same copy, so that it is encoded once.
     fn copy(&self, of_scope: &Arc<Candidate>, plan: &Plan, group: Group) -> Arc<Candidate>;
 
@@ -109,7 +112,7 @@ pub trait Source: Sync {
     /// The sum of the [tallies](Lens::tally) of any parts that the groups are divided into.
     fn fold(&self, lens: &Lens, reach: &Reach) -> impl Future<Output = Result<Fold, Self::Error>> + Send;
 
-    /// Whether a read of so many groups costs enough for a window to keep all its rows whole.
+    /// Whether a read of so many groups costs enough for a window to follow more rows.
     fn are_many(&self, groups: usize) -> bool;
 
     fn page_bytes(&self) -> usize;

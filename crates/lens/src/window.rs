@@ -10,7 +10,8 @@
 //! ```
 //!
 //! When a row leaves, the first of the margin takes its place, and is looked up in the row cache. The window is read again only
-//! when the margin or the known rows have run out. A window whose rows are not in that cache keeps them whole.
+//! when the margin or the known rows have run out. A window whose rows are not in that cache keeps those that it knows
+//! whole, if there is room.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -29,11 +30,12 @@ use crate::source::{Commons, GivesUp, LookUp};
 /// A window remembers this many of its last rows, or a quarter of them if that is more. When entering rows have pushed
 /// those out, it reads all its rows again.
 const LAST_ROWS: usize = 8;
-/// From then on it remembers this many. A list of the newest rows gains one with most changes, and then never reads again.
+/// From then on it remembers this many, as does one over many groups. A list of the newest rows gains one with most changes, and
+/// then never reads again.
 const LAST_ROWS_IF_MOVING: usize = 64;
 /// The rows in a margin. A number of rows that goes up and down at random uses it up after about the square of this.
 const MARGIN: usize = 8;
-/// The same for a window over many groups, since a read takes time for each. It also remembers all its rows, and whole.
+/// The same for a window over many groups, since a read takes time for each.
 const WIDE_MARGIN: usize = 16;
 
 /// A window between transactions.
@@ -46,6 +48,8 @@ pub(crate) struct Window {
     has_many_groups: bool,
     /// Otherwise a row has only what its delete needs, and what finds it in the row cache.
     pub has_whole_rows: bool,
+    /// Whether a delete needs the whole row, which must then be looked up too.
+    pub sends_deleted_rows: bool,
     known: Packed,
     /// With these, the rows can be fetched into the processor's cache at the same time as their order.
     landmarks: [u32; 3],
@@ -108,8 +112,8 @@ impl Window {
 
     /// The draft must be its own, or have been made of rows that were read. It is `None` if the window is then of no use.
     pub fn set(&mut self, lens: &Lens, draft: &mut Draft<'_>, is_moving: bool) -> Option<()> {
-        let most = if is_moving { LAST_ROWS_IF_MOVING } else { LAST_ROWS }.max(lens.limit() / 4);
-        let earlier = if draft.has_many_groups { 0 } else { lens.limit().saturating_sub(most) };
+        let most = if is_moving || draft.has_many_groups { LAST_ROWS_IF_MOVING } else { LAST_ROWS };
+        let earlier = lens.limit().saturating_sub(most.max(lens.limit() / 4));
         let dropped = earlier.saturating_sub(draft.earlier).min(draft.known.len());
         draft.gone.extend(draft.known[..dropped].iter().filter_map(start_of));
         (self.earlier, self.fence) = (draft.earlier + dropped, draft.fence.take());
@@ -259,7 +263,9 @@ impl Lens {
             let row = match *row {
                 Kept::Written(..) => continue,
                 Kept::Read(row) => Cow::Borrowed(row),
-                Kept::Packed(start) if side == BEFORE || window.has_whole_rows => {
+                Kept::Packed(start)
+                    if window.has_whole_rows || side == BEFORE && !window.sends_deleted_rows =>
+                {
                     Cow::Owned(window.known.row(start))
                 }
                 Kept::Packed(start) => {

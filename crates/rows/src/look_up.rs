@@ -1,4 +1,4 @@
-//! Finds one row by its primary key, in a call that never waits.
+//! Finds one row by its primary key, or the size of a group, in a call that never waits.
 
 use sv_model::{Group, Key, Position, Row, SourceHistory};
 use tokio::time::Instant;
@@ -10,6 +10,14 @@ use crate::sorted::Place;
 use crate::view::WORK_UNDER_LOCK;
 
 impl RowCache {
+    /// About how many rows a group has, if the cache has them.
+    pub fn size_of(&self, group: &Group) -> Option<usize> {
+        let cached = self.groups().get(group)?;
+        let state = cached.state.lock();
+        let pending = state.changes.len() - state.applied;
+        state.rows.as_ref().map(|rows| rows.len().max(pending))
+    }
+
     /// The row as a narrowed query would read it. It is `None` if the group lacks the row at the position, if the cache lacks the
     /// group, or if finding out would take long.
     pub fn look_up(

@@ -124,8 +124,11 @@ impl Client {
         SourceHistory { epoch: self.shared.identity.epoch, incarnation: self.shared.lineage.current() }
     }
 
-    /// Whether there may be better access paths than the subscription's.
+    /// Whether it should go on with another subscription. There may be better access paths, or its scope's team has grown large.
     pub fn is_outdated(&self) -> bool {
+        if self.shared.team.is_large() {
+            return true;
+        }
         let registry = self.front.registry.read();
         let (catalog, since) = (&registry.catalog, registry.catalog_since.0);
         let Some(narrowed) = &self.narrowed else { return self.shared.is_outdated(catalog) };
@@ -172,6 +175,7 @@ impl Client {
             LATEST => self.head(),
             at => at,
         };
+        narrowed.avoid_large_team(&self.shared)?;
         let (reader, mut memory) =
             (ScopeReader::new(self, narrowed, Priority::FirstSync), self.memory(false));
         let Opened { rows, more } = narrowed.lens.open(&reader, (at, after), &mut memory).await?;

@@ -44,6 +44,8 @@ pub(crate) struct Common {
     pub judged_at: Frontier,
     /// While the log reaches the node late, a position that the source is known to have. Otherwise it is zero.
     pub awaited: Frontier,
+    /// For the rows that lenses' windows keep because the row cache lacks them.
+    pub whole_rows: sv_limits::Account,
     pub held_pages: HeldPages,
     pub bursts: Arc<Bursts>,
     pub homes: Mutex<Homes>,
@@ -65,6 +67,7 @@ impl Common {
     ) -> Arc<Common> {
         Arc::new(Common {
             collations: CollationCache::new(ingest.clone(), config.text_order),
+            whole_rows: config.account.child(config.window_bytes),
             held_pages: HeldPages::new(config.buffer_bytes),
             usages: (0..config.workers).map(|_| Mutex::default()).collect(),
             bursts: Arc::default(),

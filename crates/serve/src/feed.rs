@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use sv_engine::{Event, Progress};
 use sv_lens::Memory;
+use sv_limits::Charge;
 use sv_model::{Position, Witness};
 use sv_query::Plan;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -62,6 +63,12 @@ pub struct Feed {
     backlog: Backlog,
     /// How many ticks it may fall behind [hot rows](crate::heat) before it is weighed. It is zero while it is current.
     patience: u16,
+    /// Whether its tail is a scope's. How far behind that it is says nothing of what its client lacks.
+    reads_scope: bool,
+    /// How many of its scope's transactions its lens has taken since it was last current.
+    lacked: u32,
+    /// For the rows of its last chunk, if its lens has read those across a gap. A client takes no chunk until it has sent the last.
+    crossed: Option<Box<Charge>>,
 }
 
 /// Some events that follow a feed's place, and where they lead.
@@ -101,6 +108,9 @@ impl Feed {
         let (head, (is_current, drained_at, pages_asked, catching_up)) = (client.head(), Default::default());
         let memory = client.narrowed.as_ref().map(|_| client.memory(true));
         Feed {
+            reads_scope: memory.is_some(),
+            lacked: 0,
+            crossed: None,
             client,
             quiet_since: progress.begun(),
             progress,
@@ -220,7 +230,16 @@ impl Feed {
     pub fn fork(&self) -> Feed {
         let (client, progress) = (self.client.clone(), self.progress.clone());
         let memory = self.memory.as_ref().map(Memory::blank);
-        Feed { client, progress, catching_up: None, drained_at: None, memory, missed: None, ..*self }
+        Feed {
+            client,
+            progress,
+            catching_up: None,
+            drained_at: None,
+            memory,
+            missed: None,
+            crossed: None,
+            ..*self
+        }
     }
 
     /// Goes on after a position, through which its client has been sent every event by way of a [fork](Feed::fork).
@@ -283,7 +302,7 @@ impl Feed {
     /// `None` if the feed must catch up first.
     pub(crate) fn take_live(&mut self) -> Option<(Arc<[Event]>, bool)> {
         // That would repeat these events, if it were still waiting for a first chunk.
-        self.missed = None;
+        (self.missed, self.crossed) = (None, None);
         let shared = &self.client.shared;
         // The lane is read first, since it passes no event until that is in the tail.
         let idle = self.drained_at.as_ref().map(|(changes, lane)| (lane.frontier(), *changes));
@@ -375,6 +394,7 @@ impl Feed {
     }
 
     async fn advance(&mut self, until: Until) -> Result<Chunk, Refusal> {
+        self.crossed = None;
         match self.missed.take() {
             Some(missed) => Box::pin(self.begin_with(*missed)).await,
             None => self.go_on(until).await,
@@ -385,7 +405,9 @@ impl Feed {
         loop {
             let step = self.find(until).await;
             let Some(narrowed) = self.client.narrowed.clone() else { return Ok(self.pass(step?)) };
-            let empty = step.as_ref().ok().filter(|step| step.events.is_empty()).cloned();
+            // A resume has had no first sync, at which its scope would have been weighed.
+            let stays = self.is_current || narrowed.avoid_large_team(&self.client.shared).is_ok();
+            let empty = step.as_ref().ok().filter(|step| stays && step.events.is_empty()).cloned();
             let step = match empty.and_then(|step| self.narrow_now(step)) {
                 None => Box::pin(self.narrow(narrowed, step)).await?,
                 done => done,
@@ -495,7 +517,7 @@ impl Feed {
 
     fn note_events(&mut self, events: &[Event]) {
         if self.is_current {
-            (self.backlog, self.patience) = (Backlog::Recent, 0);
+            (self.backlog, self.patience, self.lacked) = (Backlog::Recent, 0, 0);
         }
         self.quiet_since = events.last().map_or(self.quiet_since, |last| last.candidate.position);
     }

@@ -90,7 +90,7 @@ impl Front {
             scheduler: Scheduler::new(2 * config.tuning.turn.get(), 4 * config.tuning.turn.get()),
             forms: Forms::default(),
             watches: Default::default(),
-            lenses: Commons::new(config.account.clone()),
+            lenses: Commons::new(config.account.clone(), common.whole_rows.clone()),
             channels: AtomicU64::new(0),
             arrivals: Arrivals::with_places(1, config.arriving_queries),
             common,

@@ -13,6 +13,7 @@ const MOST_COPIES: usize = 4096;
 
 pub(crate) struct Commons {
     account: Account,
+    whole_rows: Account,
     /// By the address of a scope's candidate, which each copy keeps alive, and by the format.
     copies: Mutex<Map<(usize, Digest), Arc<Candidate>>>,
     /// The rows that transactions have displaced in windows, by position, primary key and format.
@@ -20,8 +21,8 @@ pub(crate) struct Commons {
 }
 
 impl Commons {
-    pub fn new(account: Account) -> Arc<Commons> {
-        Arc::new(Commons { account, copies: Mutex::default(), displaced: Mutex::default() })
+    pub fn new(account: Account, whole_rows: Account) -> Arc<Commons> {
+        Arc::new(Commons { account, whole_rows, copies: Mutex::default(), displaced: Mutex::default() })
     }
 
     /// Call it at each tick.
@@ -34,6 +35,10 @@ impl Commons {
 impl sv_lens::Commons for Commons {
     fn account(&self) -> &Account {
         &self.account
+    }
+
+    fn whole_rows(&self) -> &Account {
+        &self.whole_rows
     }
 
     fn copy(&self, of_scope: &Arc<Candidate>, plan: &Plan, group: Group) -> Arc<Candidate> {

@@ -46,6 +46,10 @@ impl Listeners {
         first.or_else(|| self.others.get_mut(&channel))
     }
 
+    pub fn len(&self) -> usize {
+        usize::from(self.first.is_some()) + self.others.len()
+    }
+
     pub fn add(&mut self, wakeup: &Arc<Wakeup>) {
         let new = || Listening { wakeup: wakeup.clone(), shapes: 1, sleep: None };
         if let Some(known) = self.find(wakeup.channel) {

@@ -1,8 +1,8 @@
 //! Chooses whether a narrowed query is derived from its scope, or gets a subscription of its own.
 //!
 //! A scope hears of every change to the rows that its user may see, and each of those is tested for all its clients. That is far less
-//! than a subscription for each of a user's queries would cost. It is more if the query has a selective key of its own, or
-//! if thousands of clients would share that subscription.
+//! than a subscription for each of a user's queries would cost. It is more if the query has a selective key of its own, if
+//! thousands of clients would share that subscription, or if [many colleagues](crate::narrowed::Teams) hear of the same rows.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,7 +15,7 @@ use sv_query::{AccessPath, Digest, Params, Plan, Shape};
 use crate::client::Client;
 use crate::feed::Feed;
 use crate::kept_shape::KeptShape;
-use crate::narrowed::{Host, Narrowed, Stop, count, label};
+use crate::narrowed::{Host, LARGE_TEAM, Narrowed, Stop, count, label};
 use crate::planner::Planned;
 use crate::refusal::{NO_MEMORY, Refusal};
 use crate::registry::Paths;
@@ -54,12 +54,15 @@ pub fn explain_narrowing(shape: &Shape, (plan, params): (Plan, Params), scope: P
             "this query is not derived, and gets a subscription of its own ({reason}):\n  {why}\n"
         );
     }
-    let most = Tuning::default().groups_per_turn.get();
+    let [most, repeated] = [Tuning::default().groups_per_turn.get(), Tuning::default().repeated_rows.get()];
     let conditions = [
         has_own_key.then(|| {
             "has no other query of the shape open, since this one has a key of its own (own_key)".to_owned()
         }),
         (!lists_groups).then(|| format!("reaches over {most} keys through the shape (many_groups)")),
+        Some(format!(
+            "has rows that, times the other users online who see them, exceed {repeated} ({LARGE_TEAM})"
+        )),
         Some(format!(
             "shares the shape's values with over {CROWD} queries, and several are this one (popular)"
         )),
@@ -126,8 +129,9 @@ impl Serve {
         let planned = front.hearing.unless_let_go(host.planner.plan((shape, kept), &[])).await;
         let Planned { plan, params, query, catalog, revised_at } = planned.map_err(Stop::Refused)?;
         check(shape, &plan).map_err(Stop::GivesUp)?;
-        if !Lens::lists_groups(&plan) && host.audiences.is_large(scope_name) {
-            return Err(Stop::GivesUp("many_groups"));
+        let largeness = host.audiences.largeness(scope_name);
+        if let Some(reason) = largeness.filter(|it| *it == LARGE_TEAM || !Lens::lists_groups(&plan)) {
+            return Err(Stop::GivesUp(reason));
         } else if shape.has_own_key(&plan) && !(1..=CROWD).contains(&self.clients_of(host, scope_name).await?)
         {
             return Err(Stop::GivesUp("own_key"));
@@ -135,6 +139,9 @@ impl Serve {
         let Some(Subscription(scope)) = self.find((scope, scope_name), Paths::Best).await? else {
             return Ok(None);
         };
+        if scope.shared.team.is_large() {
+            return Err(Stop::GivesUp(LARGE_TEAM));
+        }
         let seat = match scope.shared.clients.load(Relaxed) > CROWD {
             true => Some(host.audiences.take_seat(name).ok_or(Stop::GivesUp("popular"))?),
             false => None,

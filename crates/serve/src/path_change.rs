@@ -1,4 +1,5 @@
-//! Moves a client that stays connected to better access paths, after a revision of the statistics.
+//! Moves a client that stays connected to better access paths after a revision of the statistics, or from a lens to its own
+//! subscription when its team has grown large.
 //!
 //! A client that long-polls moves when it is next admitted. An event stream or a channel makes no more requests, so
 //! its shape is planned again in the background. Its feed changes over between two transactions, and only once the new

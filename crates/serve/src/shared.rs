@@ -63,11 +63,27 @@ pub(crate) struct Shared {
     pub payer: Mutex<Option<sv_ports::Tab>>,
     pub weights: Weights,
     pub heat: Heat,
+    pub team: TeamSize,
     /// It is set once a client has stayed connected.
     pub shape: OnceLock<KeptShape>,
     /// It is set by the first client of a named shape.
     pub named: OnceLock<Arc<Named>>,
     pub tag: Tag,
+}
+
+/// What is known of the users who hear of a scope's rows. See `narrowed/teams.rs`.
+#[derive(Default)]
+pub(crate) struct TeamSize {
+    /// Once it is set, the scope gets no new lenses, and those that it has move to subscriptions of their own.
+    pub is_large: AtomicBool,
+    /// How many users the scope had when it was last weighed, or zero.
+    pub weighed_with: AtomicU32,
+}
+
+impl TeamSize {
+    pub fn is_large(&self) -> bool {
+        self.is_large.load(Relaxed)
+    }
 }
 
 /// What has been counted of a query, to see whether a resume is worth while.
@@ -129,6 +145,7 @@ impl Shared {
             payer: Mutex::default(),
             weights,
             heat: Heat::default(),
+            team: TeamSize::default(),
             shape: OnceLock::new(),
             named: OnceLock::new(),
             tag: Tag::default(),

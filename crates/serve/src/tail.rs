@@ -140,6 +140,11 @@ impl Tail {
         }
     }
 
+    /// What it has after a position, even if it does not reach back that far.
+    pub fn known_after(&self, position: Position) -> Found {
+        self.after(&Progress::Through(position.max(self.since.unwrap_or_default())))
+    }
+
     pub fn after(&self, progress: &Progress) -> Found {
         if !self.reaches_back_to(progress) {
             return Found::Behind;

@@ -244,7 +244,7 @@ tuning! {
         /// A first sync begins by asking for this many groups, so that it does not wait for fills that it will not use.
         first_groups: fixed(512) >= 1,
         /// No later read of a scan asks for fewer groups than this, if as many are left. A read of more takes longer in
-        /// proportion, so a derived window over more keeps rows beyond its limit.
+        /// proportion, so a derived window over more follows more rows beyond its limit.
         fewest_groups: fixed(64) >= 1,
         /// Small pages double up to this size, so that a long read is not all round trips.
         grown_page_bytes: fixed(64 << 10) >= 0 or to gain 1024,
@@ -368,13 +368,23 @@ tuning! {
         party_debt: fixed(8) >= 0,
         /// A subscription shares its groups until they take this many KiB, or reach their share of [`Limits::view_bytes`].
         shared_group_kib: fixed(16 << 20) >= 0,
+
+        // Derived queries
+
+        /// A scope has no lenses if its rows, times the other users who hear of each, are more than this. A transaction that
+        /// writes them all costs one or two microseconds for each pair.
+        repeated_rows: work(500_000) >= 0 or to gain 256,
+        /// So many of a worker's lenses cross gaps at once, which lets one user's screen cross together.
+        crossings: fixed(16) >= 1,
+        /// A lens that lacks more of its scope's transactions than this gives up, since few of them may concern it.
+        lens_backlog: fixed(256) >= 0 or to gain 16,
     }
     milliseconds {
         /// A tally answers for positions at least this old.
         tally_lag: 1000,
         /// A tally that no first sync has used for this long is dropped.
         unused_tally: 120_000,
-        /// Every view is checked for being in use once in this time.
+        /// Every view is checked for being in use, and every scope is weighed, once in this time.
         sweep: 20_000,
         /// The room for a large transaction lasts this long after its commit, so that clients can read it from their tails.
         large_transaction_room: 10_000,
@@ -411,6 +421,8 @@ tuning! {
         fence_index_lifetime: 10_000,
         /// A window waits this long for the first row of its quiet views. It can do without, if the store is away.
         quiet_wait: 800,
+        /// A lens gives up if it has had no turn to cross a gap for this long.
+        crossing_wait: 250,
     }
 }
 

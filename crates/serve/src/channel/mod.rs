@@ -268,10 +268,14 @@ impl<S: ChannelShape> Channel<S> {
         self.wakeup.set();
     }
 
-    /// Should be called at every heartbeat, to move shapes to better access paths. The client notices only a new handle.
+    /// Should be called at every heartbeat, to move shapes to better access paths, or off the scope of a large team. The client
+    /// notices only a new handle.
     pub fn advance_path_changes(&mut self) {
         let catalog = Some(self.serve.front().registry.read().catalog_since);
-        if self.paths_checked != catalog {
+        let mut feeds = self.slots.iter().filter_map(|slot| slot.feed()).chain(self.resting.scopes());
+        let has_large_team = feeds.any(|feed| feed.client().shared.team.is_large());
+        drop(feeds);
+        if self.paths_checked != catalog || has_large_team {
             self.wake_all();
             self.slots.iter_mut().for_each(|slot| slot.advance_path_change(&self.serve, &self.wakeup));
             self.paths_checked = catalog.filter(|_| self.slots.iter().all(|slot| slot.has_best_paths()));

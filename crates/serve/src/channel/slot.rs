@@ -320,7 +320,7 @@ impl<S: ChannelShape> Slot<S> {
             && self.standing == Standing::Member
             && self.path_change.advance(serve, feed, handle, expired_handle)
         {
-            self.listener = Some(feed.listen(wakeup));
+            (self.listener, self.is_derived) = (Some(feed.listen(wakeup)), feed.is_narrowed());
             self.note_new_handle();
             wakeup.set();
         }
@@ -442,6 +442,10 @@ impl<S: ChannelShape> Slot<S> {
 
     pub fn is_admitted(&self) -> bool {
         matches!(self.source, Source::Feed(_) | Source::CatchUp(..))
+    }
+
+    pub fn feed(&self) -> Option<&Feed> {
+        if let Source::Feed(feed) = &self.source { Some(feed) } else { None }
     }
 
     pub fn has_feed(&self) -> bool {

@@ -5,11 +5,13 @@
 //!
 //! A shape gives up in two cases. It is later than we promise, and is losing ground to [hot rows](crate::heat). Or it is still
 //! behind by the grace period after trying for some seconds, whatever its changes are.
+//!
+//! A lens is never weighed, since its backlog is its scope's. It goes on with its own subscription, to which these rules apply.
 
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use sv_engine::{Event, Progress, are_of_hot_rows};
+use sv_engine::{Event, are_of_hot_rows};
 use sv_model::Position;
 use tokio::time::{Instant, sleep};
 
@@ -44,9 +46,9 @@ pub(super) enum Backlog {
 }
 
 impl Feed {
-    /// Takes note of a page of catch-up, which is its scope's if the query is narrowed.
+    /// Takes note of a page of catch-up.
     pub(super) fn note_backlog(&mut self, page: &[Event]) {
-        let is_old = self.client.front.recent.is_old(self.progress.complete());
+        let is_old = !self.reads_scope && self.client.front.recent.is_old(self.progress.complete());
         self.backlog = match self.backlog {
             Backlog::Recent if is_old => Backlog::Old { since: Instant::now(), bytes: 0, next: LEAST_BYTES },
             Backlog::Old { since, bytes, next } if is_old => {
@@ -57,10 +59,11 @@ impl Feed {
         };
     }
 
-    /// The events come next, and are its scope's if the query is narrowed.
+    /// The events come next.
     pub(super) fn look_for_hot_rows(&self, events: &[Event]) {
         let heat = &self.client.shared.heat;
         if events.len() >= FEW_EVENTS
+            && !self.reads_scope
             && let [first, last] = [0, events.len() - 1].map(|index| &events[index].candidate)
             && first.position.max(heat.last()) < last.position
             && are_of_hot_rows(events.iter().map(|it| &*it.candidate))
@@ -74,7 +77,8 @@ impl Feed {
     }
 
     fn lack_of_hot_rows(&self) -> Option<(usize, u64)> {
-        self.client.shared.heat.after(&self.client.front.recent, self.progress.complete())
+        let heat = Some(&self.client.shared.heat).filter(|_| !self.reads_scope)?;
+        heat.after(&self.client.front.recent, self.progress.complete())
     }
 
     /// How many ticks it may fall behind hot rows, if it is so many behind when it first meets them.
@@ -96,7 +100,7 @@ impl Feed {
     /// It is ready once that is so, if the feed stays where it is. There is none for a feed that has no cause to wait long.
     pub(super) fn outrun(&mut self) -> Option<BoxFuture<'static, ()>> {
         let (position, front, shared) = (self.progress.complete(), &self.client.front, &self.client.shared);
-        if shared.heat.last() == Position::default() && !self.is_behind_tail() {
+        if self.reads_scope || shared.heat.last() == Position::default() && !self.is_behind_tail() {
             return None;
         }
         let (front, shared) = (front.clone(), shared.clone());
@@ -119,14 +123,15 @@ impl Feed {
 
     /// Whether its backlog is hopeless, and is several times its result. Any failure gives `false`.
     pub(super) async fn gives_up(&mut self) -> bool {
-        let outrun = self.is_outrun().then_some(()).and_then(|()| {
+        // Pages of catch-up show heat only once they have been read, and a lens that has given up brings no word of it.
+        if self.is_outrun() || !self.reads_scope && self.is_behind_tail() {
             let shared = &self.client.shared;
-            let later = shared.tail.lock().after(&Progress::Through(shared.heat.last()));
+            let later = shared.tail.lock().known_after(shared.heat.last());
             if let Found::Events(events, ..) = later {
                 self.look_for_hot_rows(&events);
             }
-            self.lack_of_hot_rows()
-        });
+        }
+        let outrun = self.is_outrun().then(|| self.lack_of_hot_rows()).flatten();
         let bytes = match (outrun, self.backlog) {
             (Some((lag, bytes)), _) => {
                 self.be_patient_for(lag + lag / 2);

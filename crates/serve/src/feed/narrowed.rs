@@ -5,14 +5,14 @@
 use std::hint::black_box;
 use std::sync::Arc;
 
-use sv_engine::{Event, Progress};
+use sv_engine::{Event, Progress, Span};
 use sv_lens::{Guard, Memory};
 use sv_model::{Group, Key, Position, Priority, planted};
 
 use super::{Feed, Step, Until};
 use crate::client::ScopeReader;
 use crate::ledger::{self, Subject};
-use crate::narrowed::{Missed, Narrowed, Parked, Stop};
+use crate::narrowed::{LARGE_TEAM, Missed, Narrowed, Parked, Stop};
 use crate::refusal::Refusal;
 use crate::tail::{Chunk, Found};
 
@@ -44,7 +44,7 @@ impl Feed {
     pub(super) fn narrow_now(&mut self, step: Step) -> Option<Step> {
         if !self.is_narrowed() {
             return Some(step);
-        } else if self.has_related_work(step.reached.complete()) {
+        } else if self.has_related_work(step.reached.complete()) || self.lacks_too_many(&step) {
             return None;
         }
         let (whole, mut events) = (whole_transactions(&step), Vec::new());
@@ -166,7 +166,16 @@ impl Feed {
     pub(crate) fn of_scope(&self) -> Feed {
         let (client, progress, drained_at) =
             (self.client.scope(), self.progress.clone(), self.drained_at.clone());
-        Feed { client, progress, drained_at, catching_up: None, memory: None, missed: None, ..*self }
+        Feed {
+            client,
+            progress,
+            drained_at,
+            catching_up: None,
+            memory: None,
+            missed: None,
+            crossed: None,
+            ..*self
+        }
     }
 
     /// Has a channel [sleep](crate::listeners) with this scope, unless the tail has changed since it was read.
@@ -210,8 +219,22 @@ impl Feed {
     }
 
     async fn pass_through_lens(&mut self, narrowed: &Narrowed, step: Step) -> Result<Step, Stop> {
+        let (host, scope) = (&narrowed.host, &self.client.shared);
+        if scope.team.is_large() {
+            return Err(Stop::GivesUp(LARGE_TEAM));
+        } else if self.lacks_too_many(&step) {
+            return Err(Stop::GivesUp("backlog"));
+        }
+        let mut crossing = None;
+        if let Some(through) = step.events.first().filter(|it| it.is_gap()).map(|it| it.candidate.position) {
+            crossing = Some(host.crossings.begin().await?);
+            // Those who have crossed meanwhile have shown how many rows there are.
+            if host.weigh(scope, narrowed.scope_name, Some(Span { after: through.before(), through })) {
+                return Err(Stop::GivesUp(LARGE_TEAM));
+            }
+        }
         // A gap's rows may have to be fetched and sorted, once for all who cross it. That must not delay small changes.
-        let is_small = self.is_current && !step.events.first().is_some_and(Event::is_gap);
+        let is_small = self.is_current && crossing.is_none();
         let priority = if is_small { Priority::Move } else { Priority::Resume };
         // If the caller gives up waiting, the feed is where it was, and has forgotten its window.
         let mut memory = self.memory.as_mut().expect("a narrowed query's feed has one").take();
@@ -222,6 +245,7 @@ impl Feed {
         let (most, mut events) = (self.client.front.config.tuning.costly_page.get(), Vec::new());
         let whole = (whole_transactions(&step), most);
         let advanced = narrowed.lens.advance(&reader, &mut memory, whole, &mut events).await?;
+        let taken = transactions(&step.events[..advanced.events]).count() as u32;
         let mut step = step.narrowed_to(advanced.events, events);
         if narrowed.lens.has_relations() {
             let span = (self.progress.complete(), step.reached.complete());
@@ -230,9 +254,21 @@ impl Feed {
             let is_newest = step.is_newest && reached == span.1;
             step = Step { events: events.into(), reached: Progress::Through(reached), is_newest };
         }
-        self.memory = Some(memory);
+        self.crossed = crossing.map(|it| it.finish(&step.events).map(Box::new)).transpose()?;
+        (self.memory, self.lacked) = (Some(memory), self.lacked + taken);
         Ok(step)
     }
+
+    /// Whether its lens is so far behind its scope that a subscription, which is given only its own rows, would catch up sooner.
+    fn lacks_too_many(&self, step: &Step) -> bool {
+        let (most, lacked) = (&self.client.front.config.tuning.lens_backlog, self.lacked as usize);
+        lacked + step.events.len() > most.get()
+            && most.is_exceeded_by(lacked + transactions(&step.events).take(most.get() + 1).count())
+    }
+}
+
+fn transactions(events: &[Event]) -> impl Iterator<Item = &[Event]> {
+    events.chunk_by(|one, other| one.candidate.position == other.candidate.position)
 }
 
 /// Only a tail ends a step inside a transaction, and never inside its first, since a scope has gaps for the large ones.

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use sv_query::Digest;
 use tokio::time::Instant;
 
-/// A scope that had too many groups is tried again after this long.
+/// A scope that had too many groups, or too large a team, is tried again after this long.
 const LARGE_FOR: Duration = Duration::from_secs(20 * 60);
 /// With more such scopes than this, the one with the least name is forgotten.
 const MOST_LARGE: usize = 1 << 16;
@@ -17,22 +17,24 @@ const POPULAR: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Audiences {
-    large_scopes: Mutex<BTreeMap<Digest, Instant>>,
+    /// Each comes with the reason for which a lens gave up.
+    large_scopes: Mutex<BTreeMap<Digest, (Instant, &'static str)>>,
     /// Each open query of a crowded scope holds a clone. The number is the map's size after its last sweep.
     seats: Mutex<(BTreeMap<Digest, Weak<()>>, usize)>,
 }
 
 impl Audiences {
-    pub fn note_large(&self, scope: Digest) {
+    pub fn note_large(&self, scope: Digest, reason: &'static str) {
         let mut all = self.large_scopes.lock();
         if all.len() == MOST_LARGE {
             all.pop_first();
         }
-        all.insert(scope, Instant::now());
+        all.insert(scope, (Instant::now(), reason));
     }
 
-    pub fn is_large(&self, scope: Digest) -> bool {
-        self.large_scopes.lock().get(&scope).is_some_and(|noted| noted.elapsed() < LARGE_FOR)
+    /// Why the scope is too large, if it is.
+    pub fn largeness(&self, scope: Digest) -> Option<&'static str> {
+        self.large_scopes.lock().get(&scope).filter(|(noted, _)| noted.elapsed() < LARGE_FOR).map(|it| it.1)
     }
 
     /// Counts one more client of a query for as long as the seat is held. There is none if the query is popular.

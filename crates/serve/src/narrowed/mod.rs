@@ -5,11 +5,13 @@
 //! with the query's own subscription, which gives the same stream.
 
 mod audiences;
+mod crossings;
 mod home;
 mod left;
 mod listings;
 mod parked;
 mod tallies;
+mod teams;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,11 +24,13 @@ use sv_model::{Group, Key, Position, Row, SourceHistory};
 use sv_query::Digest;
 
 pub(crate) use self::audiences::Audiences;
+pub(crate) use self::crossings::Crossings;
 pub(crate) use self::home::home_of;
 pub(crate) use self::left::{Left, Missed};
 pub(crate) use self::listings::Listings;
 pub(crate) use self::parked::{Lingering, Parked};
 pub(crate) use self::tallies::Tallies;
+pub(crate) use self::teams::{LARGE_TEAM, Teams, watch_teams};
 use crate::forms::Form;
 use crate::kept_shape::KeptShape;
 use crate::node::Node;
@@ -42,6 +46,8 @@ pub(crate) struct Host {
     pub audiences: Audiences,
     pub tallies: Tallies,
     pub listings: Listings,
+    pub teams: Teams,
+    pub crossings: Crossings,
 }
 
 pub(crate) struct Narrowed {
@@ -127,6 +133,11 @@ impl Narrowed {
         })
     }
 
+    /// Fails if so many hear of its scope's rows that deriving does not pay.
+    pub fn avoid_large_team(&self, scope: &Arc<Shared>) -> Result<(), Stop> {
+        if self.host.is_large_team(scope, self.scope_name) { Err(Stop::GivesUp(LARGE_TEAM)) } else { Ok(()) }
+    }
+
     /// See [`sv_lens::LookUp`].
     pub fn look_up(&self, place: (&Group, &Key), at: (SourceHistory, Position)) -> Option<Row> {
         self.host.node.gateway.rows().look_up(place, at)
@@ -139,7 +150,7 @@ impl Narrowed {
             return Ok(own.clone());
         }
         if reason == label(GivesUp::TooManyGroups) {
-            self.host.audiences.note_large(self.scope_name);
+            self.host.audiences.note_large(self.scope_name, reason);
         }
         let (Host { node, planner, .. }, shape) = (&*self.host, &self.shape);
         let name = self.name;

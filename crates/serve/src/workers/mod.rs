@@ -28,7 +28,7 @@ use self::placement::{Load, Placement};
 use crate::common::Common;
 use crate::config::Config;
 use crate::front::Front;
-use crate::narrowed::{Audiences, Host, Listings, Parked, Tallies};
+use crate::narrowed::{Audiences, Crossings, Host, Listings, Parked, Tallies, Teams, watch_teams};
 use crate::node::Node;
 use crate::planner::Planner;
 use crate::shared_log::{Heard, SharedLog};
@@ -151,12 +151,15 @@ impl Workers {
         let (number, planner) = (node.number, Planner::new(node.clone()));
         let tallies = Tallies::new(&node.config.account, &node.config.tuning);
         let host = Arc::new(Host {
+            crossings: Crossings::new(&node.config),
+            teams: Teams::default(),
             node,
             planner,
             audiences: Audiences::default(),
             tallies,
             listings: Listings::default(),
         });
+        tasks.spawn_on(watch_teams(Arc::downgrade(&host)), &runtime);
         let worker = Worker { host, snapshots, parked, runtime, _tasks: tasks, thread };
         self.all[number].get_or_init(|| Arc::new(worker));
     }

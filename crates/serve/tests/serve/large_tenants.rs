@@ -280,7 +280,8 @@ async fn a_channel_that_cannot_get_through_a_hot_rows_versions_refetches_and_one
 #[tokio::test(start_paused = true)]
 async fn a_channel_refetches_once_hot_rows_have_made_it_later_than_we_promise() {
     for (narrowing, rows, quiet_seconds, tenths, refetches) in [
-        ("NARROWED BY", 1, 0, 30, true),
+        // The row has cooled, and the query's own subscription gets through its versions at once.
+        ("NARROWED BY", 1, 0, 30, false),
         ("AND", 1, 0, 30, true),
         ("NARROWED BY", 1, 10, 15, false),
         ("NARROWED BY", TASKS_PER_PROJECT, 0, 30, false),

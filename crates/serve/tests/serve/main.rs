@@ -3,6 +3,7 @@ mod cached_groups;
 mod channels;
 mod edges;
 mod incarnations;
+mod large_teams;
 mod large_tenants;
 mod narrowed;
 mod omissions;
