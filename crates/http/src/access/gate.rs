@@ -97,7 +97,8 @@ impl Gate {
             (None, Some(ticket)) => {
                 // A ticket stands for a request to `/v1/shape`, so it opens nothing that such a request could not.
                 self.check_path("/v1/shape")?;
-                self.let_in(self.access.open_ticket(ticket, self.ticket_lifetime()?).await?, caller)
+                self.ticket_lifetime()?;
+                self.let_in(self.access.open_ticket(ticket).await?, caller)
             }
             (None, None) => Err(Problem::other(StatusCode::UNAUTHORIZED, "send a `url` or a ticket")),
         }

@@ -166,10 +166,9 @@ impl Access {
     }
 
     /// A ticket's shape is parsed as its request was. It counts towards its user's limits, as if it were named.
-    pub(crate) async fn open_ticket(&self, text: &str, lifetime: Duration) -> Result<Opened, Problem> {
-        let (ticket, expiry) = Ticket::open(&self.cipher, text)?;
+    pub(crate) async fn open_ticket(&self, text: &str) -> Result<Opened, Problem> {
+        let (ticket, term, expiry) = Ticket::open(&self.cipher, text)?;
         let shape = self.shape_of_proxy(&mut Parameters::parse(&ticket.query)?)?;
-        let term = Term::of_ticket(ticket.expiry, lifetime);
         let holder = Holder::behind_proxy(&self.cipher, &shape, Some(&ticket.user)).during(Some(term));
         self.open(holder, shape, expiry).await.inspect(|opened| opened.user.note_name(&ticket.user))
     }

@@ -47,9 +47,8 @@ impl Term {
         Term { since: time("iat").min(now), until: time("exp") }
     }
 
-    pub fn of_ticket(expiry: SystemTime, lifetime: Duration) -> Term {
-        let since = expiry.checked_sub(lifetime).map_or(0, seconds_of);
-        Term { since: since.min(seconds_since_1970()), until: seconds_of(expiry) }
+    pub fn between(issued: SystemTime, expiry: SystemTime) -> Term {
+        Term { since: seconds_of(issued).min(seconds_since_1970()), until: seconds_of(expiry) }
     }
 
     pub fn lapse_after(self, earlier_end: u32) -> Option<Lapse> {
@@ -81,7 +80,7 @@ impl Consent {
     /// The term of a request that is made now.
     pub fn term(self, handle: Option<Handle>) -> Term {
         let now = SystemTime::now();
-        let (term, least) = (Term::of_ticket(now + self.0, self.0), seconds_of(now + self.least()));
+        let (term, least) = (Term::between(now, now + self.0), seconds_of(now + self.least()));
         let kept = handle
             .and_then(|it| it.seal)
             .map(|seal| seal.until)

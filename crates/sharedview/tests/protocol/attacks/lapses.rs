@@ -512,6 +512,29 @@ async fn a_ticket_vouches_only_for_its_lifetime() {
     assert_eq!(ended["headers"]["sharedview-refetch-reason"], "access_lapsed");
 }
 
+#[tokio::test]
+async fn a_longer_lifetime_does_not_make_an_earlier_ticket_vouch_for_more() {
+    let (mut world, _file, query) = proxied_world().await;
+    let query = format!("{query}&ticket_for=carol");
+    let first = world.shape(&format!("{query}&offset=-1")).await;
+    complain_after_expiry(&world, get_current_timestamp()).await;
+    let mut restart_with = async |lifetime: &str| {
+        let arguments = &mut world.engine.options.arguments;
+        let flag = arguments.iter().position(|it| it == "--ticket-lifetime").unwrap();
+        arguments[flag + 1] = lifetime.into();
+        world.engine.stop().await.unwrap();
+        world.engine.restart().await.unwrap();
+        world.shape(&format!("{query}&offset=now")).await
+    };
+    let mut shape = entry(0, "", &first);
+    shape["url"].take();
+    shape["token"] = restart_with("10m").await.header("sharedview-ticket").into();
+    restart_with("1h").await;
+    let open = json!({ "type": "open", "shapes": [shape] });
+    let ended = Channel::open(&world.client, Transport::WebSocket, &[open]).await.end_of(0).await;
+    assert_eq!(ended["headers"]["sharedview-refetch-reason"], "access_lapsed");
+}
+
 /// A proxy's refusals never reach the engine, so each of its requests vouches for as long as a ticket would.
 #[tokio::test]
 async fn so_does_the_request_of_a_proxy_that_asks_for_no_tickets() {
