@@ -6,6 +6,7 @@
 mod address;
 #[cfg_attr(not(target_os = "linux"), path = "buffer_elsewhere.rs")]
 mod buffer;
+mod certificates;
 mod dial;
 mod paced;
 mod parameters;

@@ -18,6 +18,7 @@ on_each_version!(
     the_engine_works_within_a_connection_limit_and_the_doctor_reports_it,
     channel_binding_works_with_every_signature_algorithm,
     a_replaced_root_certificate_is_used_without_a_restart,
+    a_certificate_is_trusted_just_if_libpq_trusts_it,
 );
 
 /// Gives the role the least usual value of every setting that a user may change, so that the settings of a future
@@ -116,5 +117,38 @@ async fn a_replaced_root_certificate_is_used_without_a_restart(options: Postgres
     assert!(refusal(source.open(false).await).contains("not trusted"));
     std::fs::copy(root.with_file_name("server.crt"), &root)?;
     source.open(false).await?;
+    Ok(())
+}
+
+/// The verdicts are those of `psql` with the same certificates.
+async fn a_certificate_is_trusted_just_if_libpq_trusts_it(options: PostgresOptions) -> Result<()> {
+    const SIGNED: &str = "-CA ca.crt -CAkey ca.key -CAcreateserial";
+    const SELF_SIGNED: &str = "-signkey server.key";
+    let mut postgres = Postgres::start_with(PostgresOptions { tls: true, ..options }).await?;
+    openssl(&postgres, "req -x509 -nodes -newkey rsa:2048 -keyout ca.key -subj /CN=ca -out ca.crt")?;
+    openssl(&postgres, "req -new -key server.key -subj /CN=127.0.0.1 -out request")?;
+    // With no extensions, a certificate has version 1 before OpenSSL 3.2.
+    for (signing, extensions, root, version, refused_as) in [
+        (format!("{SIGNED} -days 9"), "", "ca", "TLSv1.2", None),
+        (format!("{SIGNED} -days 9"), "", "ca", "TLSv1.3", None),
+        (format!("{SIGNED} -days 9"), "basicConstraints=CA:TRUE", "ca", "TLSv1.3", None),
+        (format!("{SIGNED} -days 9"), "extendedKeyUsage=clientAuth", "ca", "TLSv1.3", Some("purpose")),
+        (format!("{SIGNED} -days 9"), "", "server", "TLSv1.3", Some("issuer")),
+        (format!("{SELF_SIGNED} -days 9"), "subjectAltName=DNS:127.0.0.1", "server", "TLSv1.2", None),
+        (format!("{SELF_SIGNED} -days -1"), "", "server", "TLSv1.3", Some("expired")),
+    ] {
+        std::fs::write(postgres.root_certificate().with_file_name("extensions"), extensions)?;
+        let listed = if extensions.is_empty() { "" } else { "-extfile extensions" };
+        openssl(&postgres, &format!("x509 -req -in request {signing} {listed} -out server.crt"))?;
+        postgres.execute(&format!("ALTER SYSTEM SET ssl_max_protocol_version = '{version}'")).await?;
+        postgres.restart().await?;
+        let root = postgres.root_certificate().with_file_name(format!("{root}.crt"));
+        let url = format!("{}?sslmode=verify-full&sslrootcert={}", postgres.url(), root.display());
+        let opened = PostgresSource::new(source_config(url))?.open(false).await;
+        match refused_as {
+            Some(reason) => assert!(refusal(opened).contains(reason), "{signing} {extensions}"),
+            None => drop(opened?),
+        }
+    }
     Ok(())
 }
