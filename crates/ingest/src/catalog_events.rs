@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use sv_model::{
-    Arrangement, Catalog, Clock, Column, ColumnId, NameChanges, Position, Slot, Table, TableId,
-    TablePolicies, TypeKind, planted,
+    Arrangement, Catalog, Clock, Column, ColumnId, NameChanges, Position, Slot, Table, TableId, TypeKind,
+    planted,
 };
 use sv_ports::{CatalogEvent, Rewritten};
 
@@ -59,13 +59,13 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
                 }
             }
         }
-        CatalogEvent::ShapesChanged(version) => catalog.change_shapes(version),
+        CatalogEvent::ShapesChanged(version) => {
+            catalog.confirm_names(&version);
+            catalog.change_shapes(version);
+        }
         CatalogEvent::ZoneChanged(zone) => catalog.zone = zone,
         CatalogEvent::PoliciesChanged(policies) => catalog.policies = policies,
-        CatalogEvent::PoliciesTouched(objects) => {
-            let tables = Arc::make_mut(&mut catalog.policies).values_mut();
-            tables.filter(|it| it.objects.iter().any(|id| objects.contains(id))).for_each(|it| it.doubt());
-        }
+        CatalogEvent::NamesSeen(seen) => catalog.note_names_seen(seen),
         CatalogEvent::SkewChanged { skew, now } => catalog.skews.set(skew, now),
         CatalogEvent::TermsBegan(time) => _ = catalog.terms_since.get_or_insert(time),
         CatalogEvent::ReplicatedChanged(tables) => {
@@ -75,7 +75,7 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
             }
             catalog.replicated = tables;
         }
-        CatalogEvent::SigningBegan => {}
+        CatalogEvent::SigningBegan | CatalogEvent::PoliciesTouched(_) => {}
         CatalogEvent::ShapeDeleted(id, Some(query)) => {
             let Some(table) = catalog.tables.get_mut(&id).map(Arc::make_mut) else { return };
             if query == Table::EVERY_SHAPE {
@@ -141,20 +141,8 @@ fn arrange(catalog: &mut Catalog, arrangement: Arrangement, at: Position) {
 /// Adds or replaces a table. Any other table of that name must have been dropped or renamed unnoticed, and is
 /// removed.
 fn put(catalog: &mut Catalog, table: Table) {
-    doubt_unread_policies(catalog, &table);
     catalog.tables.retain(|_, other| other.name != table.name);
     catalog.tables.insert(table.id, Arc::new(table));
-}
-
-/// A table that has just gained row-level security, or taken another's name, has policies that the leader has yet to read.
-fn doubt_unread_policies(catalog: &mut Catalog, table: &Table) {
-    let key = TablePolicies::key(&table.name);
-    if table.row_security
-        && catalog.policies.get(&key).is_none_or(|it| it.objects.first() != Some(&table.id.0))
-    {
-        let doubted = catalog.unread_policies(&table.name, table.id.0);
-        Arc::make_mut(&mut catalog.policies).insert(key, doubted);
-    }
 }
 
 /// Starts a new schema version for the whole table, so that every shape that reads it refetches.

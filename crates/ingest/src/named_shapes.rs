@@ -113,6 +113,8 @@ impl Leadership {
                 let event = CatalogEvent::ShapesChanged((**version).clone());
                 self.while_leading(self.session.emit(Some(event))).await?;
                 self.until(|published| !published.catalog.lacks_shapes(version)).await?;
+                // Nodes refuse its imported shapes until the source has looked at their premises.
+                self.while_leading(self.session.announce_rules()).await?;
             }
         }
         Ok(())

@@ -149,6 +149,9 @@ impl Netting {
     }
 
     pub fn commit(&mut self) -> io::Result<Netted> {
+        if let Some(before) = &self.before {
+            Arc::make_mut(&mut self.catalog).note_names_since(before);
+        }
         let catalog =
             self.before.take().filter(|before| *before != self.catalog).map(|_| self.catalog.clone());
         let changes = if let Some(sorted) = self.sorted.take() {

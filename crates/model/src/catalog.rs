@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ranks::Ranks;
 use crate::{
-    Collation, Key, KeySpec, Lineage, NameChanges, Policies, Position, Revision, Row, ShapesVersion, Skews,
-    Slot, UnknownFields,
+    Collation, Key, KeySpec, Lineage, Meanings, NameChanges, Policies, Position, Revision, Row,
+    ShapesVersion, Skews, Slot, UnknownFields,
 };
 
 /// The catalog as of one position.
@@ -26,12 +26,13 @@ pub struct Catalog {
     /// The database's time zone, unless that is UTC. The engine computes in UTC, so it then refuses what depends on the zone.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zone: Option<String>,
-    /// The files of named shapes that a cluster has had, or that have replaced others, or have a revision or a pool. The
-    /// latest change is first.
+    /// The files of named shapes that nodes have had. The latest change is first.
     #[serde(rename = "!named_shapes", default, skip_serializing_if = "Vec::is_empty")]
     pub named_shapes: Vec<Arc<ShapesVersion>>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub policies: Arc<Policies>,
+    #[serde(default, skip_serializing_if = "Meanings::is_empty")]
+    pub meanings: Arc<Meanings>,
     /// The tables that replication from another database can write, followed or not. Its commits have no time by this
     /// database's clock, so a query with `now()` may not read them.
     #[serde(rename = "!replicated", default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -71,6 +72,12 @@ impl Catalog {
     pub fn start_of_all(&self, arrangements: &[Arrangement]) -> Option<Position> {
         let mut starts = arrangements.iter().map(|it| self.start_of(it));
         starts.try_fold(Position::default(), |latest, start| Some(latest.max(start?)))
+    }
+
+    /// Whether a node would serve the same named shapes under both.
+    pub fn has_shapes_of(&self, other: &Catalog) -> bool {
+        (&self.named_shapes, &self.policies, &self.meanings)
+            == (&other.named_shapes, &other.policies, &other.meanings)
     }
 
     pub fn table_named(&self, name: &TableName) -> Option<&Arc<Table>> {

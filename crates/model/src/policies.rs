@@ -1,71 +1,115 @@
 //! What the catalog knows of row-level security. The engine applies no policy, but it refuses a named shape that was
-//! imported from policies which have changed since.
+//! imported from policies once Postgres would give its role other rows.
+//!
+//! `import-rls` lists with each shape the [`Premise`]s of its translation. The leader keeps the present hash of each in the
+//! catalog, and nodes compare the two.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, TableName};
+use crate::Catalog;
 
-/// The `first_hash` of a table that was synced before it had row-level security.
-const NO_HASH: &str = "none";
+/// The state of each premise, under its [key](Premise::key).
+pub type Policies = BTreeMap<String, PremiseState>;
 
-/// It has each table with row-level security, under its [key](TablePolicies::key).
-pub type Policies = BTreeMap<String, TablePolicies>;
+/// The [stamp](PremiseState::stamp) that each premise has in the database, under its key.
+pub type PolicyStamps = BTreeMap<String, String>;
 
-/// The oid and the [stamp](TablePolicies::stamp) that each such table has in the database.
-pub type PolicyStamps = BTreeMap<TableName, (u32, String)>;
+/// What a premise is about. Files of shapes have their hashes, so what each one covers must not change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Check {
+    /// The policies by which the role reads a table, unless it is exempt from them.
+    #[default]
+    Policies,
+    /// That the role may read a table's `columns`, or else all of them.
+    Select,
+    /// That the role may use a schema.
+    Usage,
+    /// A function's definition, and whether the role may call it.
+    Function,
+    /// What else the `search_path`, or else the role's, could make of a table's or a function's bare name.
+    Name,
+    /// The values with which the role's sessions may begin for a setting.
+    Setting,
+    /// The hash that earlier releases wrote, of all of a table's policies and of the functions that they may call.
+    EarlierPolicies,
+    /// The rights of the role, or else of every role, to some tables and those functions. Earlier releases wrote none.
+    EarlierRights,
+}
+
+/// One fact about the database on which an imported shape depends. It names no owner and no oid, so it holds in every
+/// database that has the same schema and grants.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Premise {
+    pub check: Check,
+    /// A schema or a setting, or a table's schema and name, or those of a function and then its arguments' types.
+    pub of: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub role: Option<String>,
+    /// In place of `role`, the `SECURITY DEFINER` function whose owner acts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner_of: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub columns: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub search_path: Option<String>,
+    /// Whether its hash was not recorded, so that it goes by [`PremiseState::first_hash`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_as_first_seen: bool,
+    /// What the hash was at the import, unless that was [`Premise::PLAIN`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hash: Option<String>,
+}
+
+impl Premise {
+    /// Stands in place of a hash if there is nothing to record, as for a privilege that the role has.
+    pub const PLAIN: &str = "true";
+
+    pub fn new(check: Check, of: &[&str]) -> Premise {
+        Premise { check, of: of.iter().map(|it| it.to_string()).collect(), ..Premise::default() }
+    }
+
+    /// The premise without its hash, in JSON.
+    pub fn key(&self) -> String {
+        serde_json::to_string(&Premise { hash: None, ..self.clone() }).expect("plain data encodes")
+    }
+
+    /// It is false while the leader has yet to look.
+    pub fn holds(&self, policies: &Policies) -> bool {
+        policies.get(&self.key()).is_some_and(|now| match self.is_as_first_seen {
+            true => now.first_hash.as_ref() == Some(&now.hash),
+            false => self.hash.as_deref().unwrap_or(Premise::PLAIN) == now.hash && !now.hash.is_empty(),
+        })
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct TablePolicies {
-    /// A hash of the text of the table's policies for reading, and of the functions that they call. Every database with the
-    /// same schema has the same. It is empty from a change until the leader has read the policies again.
+pub struct PremiseState {
+    /// It is empty from a change until the leader has looked again.
     pub hash: String,
-    /// The oids of the table and of those functions.
+    /// It is always empty now, but earlier builds cannot read a catalog without it.
     pub objects: Vec<u32>,
-    /// A hash of how this database stores those. It takes no lock to read, and shows when `hash` must be computed again.
+    /// A hash of how this database stores the same facts. It takes no lock to read, and shows when `hash` may have changed.
     pub stamp: String,
-    /// What `hash` was when the table was first synced. Shapes that were imported without hashes go by it.
+    /// What `hash` was when the other premises of its shape first held. See [`Premise::is_as_first_seen`].
     pub first_hash: Option<String>,
 }
 
-impl TablePolicies {
-    /// Has the table's imported shapes refused until its policies have been read again.
+impl PremiseState {
+    /// Has its shapes refused until the leader has looked again.
     pub fn doubt(&mut self) {
         (self.hash, self.stamp) = Default::default();
-    }
-
-    /// The table's name as a file of shapes has it under `policies`.
-    pub fn key(TableName { schema, name }: &TableName) -> String {
-        format!("{schema}.{name}")
     }
 }
 
 impl Catalog {
-    /// Doubts the policies of every table whose stamp is not among these.
+    /// Doubts every premise whose stamp is not among these.
     pub fn doubt_policies_unlike(&mut self, stamps: &PolicyStamps) {
-        let mut all = Policies::clone(&self.policies);
-        all.values_mut().for_each(TablePolicies::doubt);
-        for (table, (id, stamp)) in stamps {
-            let key = TablePolicies::key(table);
-            let known = self.policies.get(&key).cloned().unwrap_or_else(|| self.unread_policies(table, *id));
-            if known.stamp == *stamp || !all.contains_key(&key) {
-                all.insert(key, known);
-            }
-        }
-        self.policies = Arc::new(all);
-    }
-
-    /// What is known of a table's policies before the leader has read them.
-    pub fn unread_policies(&self, table: &TableName, id: u32) -> TablePolicies {
-        let first_hash = self.first_policies_hash(table).map(String::from);
-        TablePolicies { objects: vec![id], first_hash, ..TablePolicies::default() }
-    }
-
-    /// The table's [`TablePolicies::first_hash`], if it has one, or is synced without row-level security.
-    pub fn first_policies_hash(&self, table: &TableName) -> Option<&str> {
-        let known = self.policies.get(&TablePolicies::key(table)).and_then(|it| it.first_hash.as_deref());
-        known.or(self.table_named(table).filter(|it| !it.row_security).map(|_| NO_HASH))
+        let all = Arc::make_mut(&mut self.policies).iter_mut();
+        all.filter(|(key, it)| stamps.get(*key) != Some(&it.stamp)).for_each(|(_, it)| it.doubt());
     }
 }

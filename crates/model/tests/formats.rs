@@ -38,6 +38,21 @@ fn other_builds_can_read_and_extend_a_batch() {
     catalog.skews.note_unwatched(sv_model::UnwatchedCommits { after, through, until: u32::MAX });
     unwatched.transactions[0].catalog = Some(Arc::new(catalog));
     golden::check_encoded("batch-with-unwatched-commits", &golden::open_batch(&unwatched.encode()), recode);
+    let (mut renamed, mut catalog) = (sample::batch(), Catalog::clone(&sample::catalog()));
+    let name = sv_model::TableName { schema: "public".into(), name: "notes".into() };
+    for slots in [[0, 1], [1, 0]] {
+        let columns = ["title", "secret"].map(String::from).into_iter().zip(slots).collect();
+        let readers = [("notes".into(), sv_model::FileId::of("notes"))].into();
+        let table =
+            sv_model::TableSeen { name: name.clone(), id: Some(sv_model::TableId(9)), columns, readers };
+        catalog.note_names_seen(sv_model::NamesSeen {
+            remembered: None,
+            tables: vec![table],
+            newest_table: 9,
+        });
+    }
+    renamed.transactions[0].catalog = Some(Arc::new(catalog));
+    assert_eq!(Batch::decode(&golden::bytes("batch-with-reused-names", &renamed.encode())), Ok(renamed));
     let sealed = golden::bytes("batch-sealed", &sample::batch().encode());
     assert_eq!(Batch::decode(&sealed), Ok(sample::batch()));
 }

@@ -42,7 +42,7 @@ pub enum CatalogEvent {
     ZoneChanged(Option<String>),
     /// Sets [`sv_model::Catalog::policies`].
     PoliciesChanged(Arc<sv_model::Policies>),
-    /// The transaction has changed these functions, or the policies of these tables. They are given by their oids.
+    /// It changes nothing. An earlier release's triggers wrote it, so Postgres's log may still have one.
     PoliciesTouched(Vec<u32>),
     /// [Sets](sv_model::Skews::set) the skew of the source's clock.
     SkewChanged {
@@ -53,6 +53,8 @@ pub enum CatalogEvent {
     TermsBegan(u32),
     /// Sets [`sv_model::Catalog::replicated`].
     ReplicatedChanged(BTreeSet<TableId>),
+    /// Updates [`sv_model::Catalog::meanings`].
+    NamesSeen(sv_model::NamesSeen),
 }
 
 /// What a migration changed without streaming it.
@@ -90,7 +92,7 @@ pub enum SourceEvent {
 /// at different positions, so it may only make nodes refuse more, and must change no stream.
 #[derive(Clone, Debug)]
 pub enum Finding {
-    /// The policies as they were stored at some time after the commits that follow, up to the next such finding.
+    /// The premises of imported shapes as they were at some time after the commits that follow, up to the next such finding.
     Policies(Arc<sv_model::PolicyStamps>),
     Unwatched(sv_model::UnwatchedCommits),
 }

@@ -1,28 +1,131 @@
--- Returns a `policies::Stored` for each table with row-level security. It locks no table. Postgres records nothing of what a
--- function's quoted body calls, so every function counts whose name stands before a parenthesis there.
-WITH RECURSIVE reading AS (
-  SELECT polrelid, polpermissive, polroles::regrole[]::text AS roles, polqual::text AS tree
-  FROM pg_policy WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL
-), direct (relation, function) AS (
-  SELECT DISTINCT polrelid, id[1]::oid FROM reading, regexp_matches(tree, ':(?:op)?funcid (\d+)', 'g') id WHERE id[1]::oid >= 16384
-), called (caller, function) AS (
-  SELECT function, function FROM direct
-  UNION SELECT caller, callee FROM called JOIN pg_proc f ON f.oid = function, LATERAL (
+-- Takes a JSON array of `sv_model::Premise`s as $1, and returns a `policies::Found` for each. It needs no privilege. It locks no
+-- table unless $2 asks for the printed definitions.
+WITH RECURSIVE given AS (
+  SELECT place, kind, "of"::name[] AS name, "of"[3] AS types, role, owner_of, columns::name[], search_path
+  FROM ROWS FROM (json_to_recordset($1::text::json)
+    AS ("check" text, "of" text[], role name, owner_of text[], columns text[], search_path text))
+    WITH ORDINALITY it (kind, "of", role, owner_of, columns, search_path, place)
+), asked AS MATERIALIZED (
+  SELECT given.*,
+    ARRAY(SELECT (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relname = name[i] AND nspname = name[i - 1])
+      FROM generate_series(2, cardinality(name), 2) i ORDER BY i) AS relations,
+    (SELECT p.oid FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE proname = name[2] AND nspname = name[1] AND oidvectortypes(proargtypes) = types) AS function,
+    coalesce((SELECT oid FROM pg_roles WHERE rolname = role), (SELECT proowner FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+      WHERE proname = owner_of[2]::name AND nspname = owner_of[1]::name AND oidvectortypes(proargtypes) = owner_of[3])) AS actor
+  FROM given
+), reading AS NOT MATERIALIZED (
+  SELECT oid, polrelid, polpermissive, polroles, polqual,
+    -- A policy prints differently when what it refers to is renamed.
+    regexp_replace(polqual::text, ':(location|stmt_location|stmt_len|list_start|list_end) -?\d+', '', 'g') || ARRAY(
+      SELECT concat(pg_describe_object(refclassid, refobjid, refobjsubid), ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = refobjid ORDER BY oid))
+      FROM pg_depend WHERE classid = 'pg_policy'::regclass AND objid = p.oid ORDER BY 1)::text AS tree
+  FROM pg_policy p WHERE polcmd IN ('r', '*') AND polqual IS NOT NULL
+), configured AS (
+  -- A session has the settings of the role that logs in, which may be any member of the one that it then takes. Only
+  -- its zone and its path count, since a member's other settings say who that member is.
+  SELECT place, substr(setting, strpos(setting, '=') + 1) AS value FROM asked, pg_db_role_setting, unnest(setconfig) setting
+  WHERE kind IN ('name', 'setting') AND lower(split_part(setting, '=', 1)) = CASE kind WHEN 'name' THEN 'search_path' ELSE lower(name[1]) END
+    AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    AND (setrole IN (0, actor) OR (kind = 'name' OR name[1] = 'TimeZone')
+      AND EXISTS (SELECT FROM pg_roles WHERE oid = setrole AND NOT rolsuper AND pg_has_role(oid, actor, 'MEMBER')))
+), paths AS (
+  SELECT place, ARRAY(SELECT CASE WHEN item[1] IN ('"$user"', '$user') THEN role::text
+      WHEN item[1] ~ '^".*"$' THEN replace(substr(item[1], 2, length(item[1]) - 2), '""', '"') ELSE lower(item[1]) END
+    FROM regexp_matches(path, '"(?:[^"]|"")*"|[^\s,]+', 'g') item)::name[] AS schemas
+  FROM asked, LATERAL (SELECT coalesce(search_path, '"$user", public')
+    UNION SELECT value FROM configured WHERE configured.place = asked.place AND search_path IS NULL) it (path)
+  WHERE kind = 'name'
+
+-- Earlier releases did not record which functions a shape has written out. Postgres records nothing of what a quoted body
+-- calls either, so every function counts whose name stands before a parenthesis there. Each body is searched once.
+), direct (place, function) AS (
+  SELECT DISTINCT place, id[1]::oid FROM asked JOIN reading ON polrelid = ANY (relations),
+    regexp_matches(polqual::text, ':(?:op)?funcid (\d+)', 'g') id
+  WHERE kind IN ('earlier_policies', 'earlier_rights') AND id[1]::oid >= 16384
+), calls (caller, callee) AS (
+  SELECT 0::oid, function FROM direct
+  UNION SELECT f.oid, it.callee FROM (SELECT DISTINCT callee FROM calls) reached JOIN pg_proc f ON f.oid = reached.callee, LATERAL (
     SELECT id[1]::oid FROM regexp_matches(concat(f.prosqlbody, f.proargdefaults), ':(?:op)?funcid (\d+)', 'g') id
     UNION ALL SELECT g.oid FROM regexp_matches(f.prosrc, '(?:("[^"]+"|\w+)\s*\.\s*)?("[^"]+"|\w+)\s*\(', 'g') word
       JOIN pg_proc g ON g.proname = ANY (ARRAY[trim(word[2], '"'), lower(word[2])]::name[])
       JOIN pg_namespace n ON n.oid = g.pronamespace
     WHERE coalesce(nspname IN (trim(word[1], '"'), lower(word[1])), nspname !~ '^(pg_|sharedview)')
-  ) it (callee) WHERE callee >= 16384
-), functions AS (
-  SELECT relation, array_agg(DISTINCT f.oid) AS ids, array_agg(DISTINCT concat(f.oid, ' ', f.xmin, ' ', f.cmin)) AS versions
-  FROM direct JOIN called ON caller = direct.function JOIN pg_proc f ON f.oid = called.function WHERE prokind = 'f' GROUP BY relation
-), policies AS (
-  SELECT polrelid, array_agg(concat(polpermissive, roles, tree) ORDER BY polpermissive, roles, tree) AS stored FROM reading GROUP BY polrelid
+  ) it (callee) WHERE it.callee >= 16384
+), called (place, function) AS (
+  SELECT * FROM direct UNION SELECT place, callee FROM called JOIN calls ON caller = function
+), reached AS (
+  SELECT place, array_agg(function ORDER BY function) AS functions FROM called JOIN pg_proc f ON f.oid = function WHERE prokind = 'f' GROUP BY place
+
+), found AS MATERIALIZED (
+  SELECT place, kind, relations[1] AS relation, function, functions,
+    ARRAY(SELECT oid FROM reading WHERE polrelid = relations[1] AND CASE kind WHEN 'earlier_policies' THEN true WHEN 'policies' THEN
+      EXISTS (SELECT FROM unnest(polroles) it WHERE CASE WHEN it = 0 THEN true ELSE pg_has_role(actor, it, 'USAGE') END) END) AS policies,
+    CASE kind
+      WHEN 'policies' THEN (SELECT CASE WHEN relrowsecurity AND NOT rolsuper AND NOT rolbypassrls
+          AND (relforcerowsecurity OR NOT pg_has_role(actor, relowner, 'USAGE')) THEN 'restricted' ELSE 'true' END
+        FROM pg_class c, pg_roles r WHERE c.oid = relations[1] AND r.oid = actor)
+      -- These two pass a role that does not exist, since an earlier release's file only suggests its role.
+      WHEN 'select' THEN (actor IS NULL OR has_any_column_privilege(actor, relations[1], 'SELECT') AND NOT EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = relations[1] AND attnum > 0 AND NOT attisdropped
+          AND coalesce(attname = ANY (columns), true) AND NOT has_column_privilege(actor, attrelid, attnum, 'SELECT')))::text
+      WHEN 'usage' THEN (actor IS NULL OR (SELECT has_schema_privilege(actor, oid, 'USAGE') FROM pg_namespace WHERE nspname = name[1]))::text
+      WHEN 'function' THEN (SELECT concat_ws(' ', has_function_privilege(actor, p.oid, 'EXECUTE'), lanname, proisstrict, prosecdef,
+          pg_get_function_result(p.oid), ARRAY(SELECT unnest(proconfig) COLLATE "C" ORDER BY 1))
+        FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = function)
+      WHEN 'name' THEN (SELECT coalesce(string_agg(DISTINCT concat(nspname, other) COLLATE "C", ' '), 'true') FROM (
+          SELECT relnamespace, NULL FROM pg_class WHERE types IS NULL AND relname = name[2] AND oid <> relations[1]
+          UNION ALL SELECT p.pronamespace, oidvectortypes(p.proargtypes) FROM pg_proc p, pg_proc own
+          WHERE own.oid = function AND p.proname = name[2] AND p.oid <> function
+            AND p.pronargs - p.pronargdefaults <= own.pronargs AND p.pronargs >= own.pronargs - own.pronargdefaults
+        ) it (schema, other) JOIN pg_namespace n ON n.oid = schema JOIN paths ON paths.place = asked.place AND nspname = ANY (schemas)
+        WHERE other <> types OR coalesce(array_position(schemas, nspname) < array_position(schemas, name[1]), true))
+      WHEN 'setting' THEN (SELECT coalesce('= ' || string_agg(DISTINCT value COLLATE "C", ' '), 'true') FROM configured
+        WHERE configured.place = asked.place AND value <> '' AND NOT (name[1] = 'TimeZone' AND value ~* '^(Etc/)?(UTC|GMT)$')
+          AND NOT (name[1] = 'row_security' AND value ~* '^(on|t|y|1)'))
+      WHEN 'earlier_policies' THEN (SELECT CASE WHEN NOT relrowsecurity THEN 'true' WHEN relforcerowsecurity THEN 'forced' ELSE 'enabled' END
+        FROM pg_class WHERE oid = relations[1])
+      WHEN 'earlier_rights' THEN (SELECT string_agg(it COLLATE "C", ' ' ORDER BY it COLLATE "C") FROM (
+          SELECT oid, rolname::text FROM pg_roles WHERE coalesce(oid = actor, NOT rolsuper AND NOT rolbypassrls
+            AND rolname !~ '^(pg_|sharedview)' AND has_any_column_privilege(oid, relations[1], 'SELECT'))
+          UNION ALL SELECT proowner, oid::regprocedure::text FROM pg_proc WHERE oid = ANY (functions) AND prosecdef
+        ) actors (id, label) JOIN pg_roles r ON r.oid = id, LATERAL (
+          SELECT concat_ws(' ', label, relname, has_schema_privilege(id, relnamespace, 'USAGE'), has_table_privilege(id, c.oid, 'SELECT'),
+            ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT has_table_privilege(id, c.oid, 'SELECT')
+              AND has_column_privilege(id, c.oid, attnum, 'SELECT') ORDER BY 1),
+            CASE WHEN relrowsecurity AND NOT rolsuper AND NOT rolbypassrls AND (relforcerowsecurity OR NOT pg_has_role(id, relowner, 'USAGE'))
+              THEN ARRAY(SELECT DISTINCT pg_get_userbyid(member) FROM reading, unnest(polroles) member
+                WHERE polrelid = c.oid AND CASE WHEN member <> 0 THEN pg_has_role(id, member, 'USAGE') END ORDER BY 1) END)
+          FROM pg_class c WHERE c.oid = ANY (relations)
+          UNION ALL SELECT concat_ws(' ', label, f::regprocedure) FROM unnest(functions) f WHERE NOT has_function_privilege(id, f, 'EXECUTE')
+        ) rights (it))
+    END AS facts
+  FROM asked LEFT JOIN reached USING (place)
 )
 SELECT coalesce(json_agg(json_build_object(
-  'id', c.oid::int8, 'name', json_build_object('schema', nspname, 'name', relname), 'functions', coalesce(ids, '{}')::int8[],
-  'stamp', left(encode(sha256(convert_to(concat(c.oid, relforcerowsecurity, stored, versions), getdatabaseencoding())), 'hex'), 16))), '[]')
-FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-  LEFT JOIN policies ON polrelid = c.oid LEFT JOIN functions ON relation = c.oid
-WHERE relrowsecurity AND relpersistence <> 't'
+  'stamp', left(encode(sha256(convert_to(concat(facts, CASE
+    WHEN facts = 'true' THEN NULL
+    WHEN kind = 'function' THEN (SELECT concat(prosrc, proargnames, proargmodes,
+        regexp_replace(concat(prosqlbody, proargdefaults), ':(location|stmt_location|stmt_len|list_start|list_end) -?\d+', '', 'g'),
+        ARRAY(SELECT concat(pg_describe_object(refclassid, refobjid, refobjsubid), ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = refobjid ORDER BY oid))
+          FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function ORDER BY 1))
+      FROM pg_proc WHERE oid = function)
+    WHEN kind = 'policies' THEN ARRAY(SELECT concat(polpermissive, tree) FROM reading WHERE oid = ANY (policies) ORDER BY 1)::text
+    WHEN kind = 'earlier_policies' THEN concat(
+      ARRAY(SELECT concat(polpermissive, polroles::regrole[], tree) FROM reading WHERE oid = ANY (policies) ORDER BY 1),
+      ARRAY(SELECT sha256(convert_to(p::text, getdatabaseencoding())) FROM pg_proc p WHERE oid = ANY (functions) ORDER BY oid))
+    END), getdatabaseencoding())), 'hex'), 16),
+  'facts', CASE WHEN NOT $2::text::bool THEN ''
+    WHEN kind <> 'earlier_policies' OR facts IS NULL OR facts = 'true' THEN coalesce(facts, 'missing')
+    ELSE (SELECT left(encode(sha256(convert_to(coalesce(string_agg(it, chr(10) ORDER BY it COLLATE "C"), ''), 'UTF8')), 'hex'), 16) FROM (
+      SELECT concat_ws(' ', polpermissive, ARRAY(SELECT role::regrole::text COLLATE "C" FROM unnest(polroles) role ORDER BY 1),
+        pg_get_expr(polqual, polrelid)) FROM pg_policy WHERE oid = ANY (policies)
+      UNION ALL SELECT facts WHERE facts = 'forced'
+      UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid = ANY (functions)) printed (it)) END,
+  'printed', CASE WHEN NOT $2::text::bool THEN '{}'
+    WHEN facts = 'restricted' THEN ARRAY(
+      SELECT format('%s (%s)', polpermissive, pg_get_expr(polqual, polrelid)) FROM pg_policy WHERE oid = ANY (policies))
+    WHEN kind = 'function' THEN ARRAY(SELECT format('(%s) %s', pg_get_function_arguments(oid), coalesce(pg_get_function_sqlbody(oid), prosrc))
+      FROM pg_proc WHERE oid = function)
+    ELSE '{}' END) ORDER BY place), '[]')
+FROM found

@@ -261,17 +261,6 @@ BEGIN
   <<following>>
   BEGIN
     IF @name@.are_triggers_suppressed() THEN RETURN; END IF;
-    -- Shapes that were imported from policies are refused from this commit on, until the leader has compared those.
-    IF TG_EVENT = 'sql_drop' THEN
-      PERFORM @name@.emit_event('PoliciesTouched', json_agg(relation::int8)) FROM pg_event_trigger_dropped_objects(),
-        LATERAL (SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-          WHERE nspname = address_names[1]::name AND relname = address_names[2]::name) it (relation)
-      WHERE object_type = 'policy' HAVING count(*) > 0;
-    ELSIF TG_TAG ~ 'POLICY|FUNCTION|ROUTINE' AND EXISTS (SELECT FROM pg_policy) THEN
-      PERFORM @name@.emit_event('PoliciesTouched', json_agg(coalesce(polrelid, objid)::int8))
-      FROM pg_event_trigger_ddl_commands() LEFT JOIN pg_policy p ON object_type = 'policy' AND p.oid = objid
-      WHERE polcmd IN ('r', '*') OR object_type = 'function' AND schema_name <> 'pg_temp' HAVING count(*) > 0;
-    END IF;
     IF TG_EVENT = 'sql_drop' THEN
       SELECT array_agg(CASE WHEN object_type IN ('trigger', 'table constraint', 'default value')
             THEN to_regclass(format('%I.%I', address_names[1], address_names[2]))::oid ELSE objid END)

@@ -6,6 +6,7 @@ use sv_ports::IngestError;
 use crate::client::{Address, Connection};
 use crate::error::{Error, Result};
 use crate::hosts::Hosts;
+use crate::named_shapes::ShapesReader;
 use crate::restarts::Searched;
 use crate::silence::Patience;
 
@@ -44,6 +45,7 @@ pub struct Config {
     pub reader_retention: Duration,
     /// See [`sv_ports::Source::deployment`].
     pub deployment: Option<u64>,
+    pub shapes: Option<ShapesReader>,
 }
 
 /// What keeps the replication slot from filling the database's disk while no engine reads it.
@@ -75,6 +77,7 @@ impl Config {
             slot: SlotPolicy::Bounded,
             reader_retention: Duration::from_secs(24 * 3600),
             deployment: None,
+            shapes: None,
         }
     }
 
@@ -112,6 +115,7 @@ impl Config {
             slot: self.slot,
             reader_retention: self.reader_retention,
             deployment: self.deployment,
+            shapes: self.shapes.clone(),
             batch_interval: self.batch_interval,
             polls_catalog: self.polls_catalog,
             patience: Patience::new(self.read_patience),
@@ -127,6 +131,7 @@ pub struct Target {
     pub slot: SlotPolicy,
     pub reader_retention: Duration,
     pub deployment: Option<u64>,
+    pub shapes: Option<ShapesReader>,
     pub batch_interval: Duration,
     pub polls_catalog: bool,
     pub patience: Patience,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
 use sv_model::collation::{CollationId, CollationReport};
-use sv_model::{Table, TableId, TableName};
+use sv_model::{Policies, Premise, Table, TableId, TableName};
 use sv_ports::IngestError;
 
 use crate::client::Connection;
@@ -12,6 +12,7 @@ use crate::collations;
 use crate::config::Config;
 use crate::error::Error;
 use crate::installation::FORMER_IDENTITIES;
+use crate::named_shapes::Canonical;
 
 const FUNCTION: &str = "CREATE OR REPLACE FUNCTION";
 const DESCRIBE: &str = "SELECT coalesce((
@@ -117,8 +118,12 @@ impl Describer {
     }
 
     /// See [`sv_model::Catalog::policies`].
-    pub async fn policies(&mut self) -> Result<sv_model::Policies, IngestError> {
-        Ok(crate::policies::find(&mut self.0).await?)
+    pub async fn policies(
+        &mut self,
+        premises: &[&Premise],
+        canonical: Canonical,
+    ) -> Result<Policies, IngestError> {
+        Ok(crate::policies::find(&mut self.0, premises, canonical).await?)
     }
 
     /// See [`sv_model::Catalog::zone`].

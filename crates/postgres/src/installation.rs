@@ -12,7 +12,7 @@ use crate::setup::{Server, drop_slot};
 
 /// Raise this whenever a script changes. An engine that finds a lower version installed runs the scripts again, and one
 /// that finds a higher version uses it. So keep what earlier builds call: see `CONTRIBUTING.md`.
-const VERSION: u32 = 39;
+const VERSION: u32 = 40;
 const SCRIPTS: &[&str] = &[
     include_str!("../sql/schema.sql"),
     include_str!("../sql/publications.sql"),

@@ -1,112 +1,149 @@
-//! Hashes each table's policies, so that [the catalog](sv_model::Catalog::policies) shows when one has changed.
+//! Hashes the [premises](Premise) of imported shapes, so that [the catalog](sv_model::Catalog::policies) shows when one has
+//! changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
-use sv_model::{Catalog, Policies, PolicyStamps, TableName, TablePolicies};
+use sv_model::{Catalog, Check, Policies, PolicyStamps, Premise, PremiseState};
 use sv_ports::CatalogEvent;
 
-use crate::client::{Connection, array};
+use crate::client::Connection;
 use crate::error::{Error, Result};
-use crate::session::SessionState;
+use crate::named_shapes::Canonical;
+use crate::session::{SessionState, in_ascii};
 
-const STORED: &str = include_str!("../sql/policies.sql");
-/// A hash of the policies for reading the table `$1`, and of the functions `$2`. Printing one locks the tables that it names.
-/// Files of shapes have such hashes, so they must not change.
-const HASH: &str = r#"SELECT to_json(left(encode(sha256(convert_to(
-    coalesce(string_agg(it, chr(10) ORDER BY it COLLATE "C"), ''), 'UTF8')), 'hex'), 16)) FROM (
-    SELECT concat_ws(' ', polpermissive, ARRAY(SELECT role::regrole::text COLLATE "C" FROM unnest(polroles) role ORDER BY 1),
-      pg_get_expr(polqual, polrelid)) FROM pg_policy WHERE polrelid = $1::text::oid AND polcmd IN ('r', '*') AND polqual IS NOT NULL
-    UNION ALL SELECT 'forced' FROM pg_class WHERE oid = $1::text::oid AND relforcerowsecurity
-    UNION ALL SELECT pg_get_functiondef(oid) FROM pg_proc WHERE oid = ANY ($2::text::oid[])) printed (it)"#;
+const FIND: &str = include_str!("../sql/policies.sql");
+/// Printing a policy locks the tables that it names.
 const LOCK_TIMEOUT: &str = "20ms";
-/// Each table's first hash stays in `facts`, where it outlasts the log. The decoder takes it for another history's event.
+/// Each first hash stays in `facts`, where it outlasts the log. The decoder takes it for another history's event.
 const FIRST_HASHES: &str = "SELECT coalesce(json_object_agg(message::json ->> 0, message::json ->> 1), '{}')
     FROM @name@.facts WHERE history = 'policies'";
 const KEEP_FIRST_HASH: &str =
     "INSERT INTO @name@.facts SELECT 'policies', json_build_array($1::text, $2::text)";
 
 #[derive(Deserialize)]
-struct Stored {
-    id: u32,
-    name: TableName,
-    /// The functions that its policies may call.
-    functions: Vec<u32>,
+struct Found {
     stamp: String,
+    /// What every database with the same schema and grants says in the same words.
+    facts: String,
+    /// The definitions, in SQL.
+    printed: Vec<String>,
 }
 
-impl Stored {
-    async fn hash(&self, connection: &mut Connection) -> Result<TablePolicies> {
-        let (id, functions) = (self.id.to_string(), array(self.functions.iter().map(u32::to_string)));
-        let (hash, objects) =
-            (connection.json(HASH, &[&id, &functions]).await?, [&[self.id], &*self.functions].concat());
-        Ok(TablePolicies { hash, objects, stamp: self.stamp.clone(), first_hash: None })
+impl Found {
+    /// Files of shapes have these hashes, so they must not change.
+    fn state(self, premise: &Premise, canonical: Canonical) -> PremiseState {
+        let hash = if premise.check == Check::EarlierPolicies || self.facts == Premise::PLAIN {
+            self.facts
+        } else {
+            let printed = BTreeSet::from_iter(self.printed.iter().map(|it| canonical(it)));
+            let all = serde_json::to_vec(&(self.facts, printed)).expect("plain data encodes");
+            let digest = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &all);
+            format!("{:016x}", u64::from_be_bytes(*digest.as_ref().first_chunk().expect("32 bytes")))
+        };
+        PremiseState { hash, stamp: self.stamp, ..PremiseState::default() }
     }
 }
 
-pub async fn find(connection: &mut Connection) -> Result<Policies> {
-    let mut all = Policies::new();
-    for table in connection.json::<Vec<Stored>>(STORED, &[]).await? {
-        all.insert(TablePolicies::key(&table.name), table.hash(connection).await?);
-    }
-    Ok(all)
+fn in_json(premises: &[&Premise]) -> String {
+    in_ascii(&serde_json::json!(premises))
+}
+
+/// The present state of each premise.
+pub async fn find(
+    connection: &mut Connection,
+    premises: &[&Premise],
+    canonical: Canonical,
+) -> Result<Policies> {
+    let found: Vec<Found> = connection.json(FIND, &[&in_json(premises), "true"]).await?;
+    Ok(premises.iter().zip(found).map(|(it, found)| (it.key(), found.state(it, canonical))).collect())
+}
+
+fn stamps_of(premises: &[&Premise], found: Vec<Found>) -> PolicyStamps {
+    premises.iter().zip(found).map(|(it, found)| (it.key(), found.stamp)).collect()
 }
 
 /// It is a call that the stream waits for.
-pub async fn stamps(session: &SessionState) -> Result<PolicyStamps> {
-    let stored: Vec<Stored> = crate::catalog_check::call(session, STORED, &[]).await?;
-    Ok(stored.into_iter().map(|table| (table.name, (table.id, table.stamp))).collect())
+pub async fn stamps(session: &SessionState, premises: &[&Premise]) -> Result<PolicyStamps> {
+    Ok(stamps_of(premises, crate::catalog_check::call(session, FIND, &[&in_json(premises), "false"]).await?))
 }
 
-/// Brings the catalog's policies up to date. Returns false if it could not read them all. No table's owner may stop the engine
-/// by a policy or a name that Postgres fails on, so only imported shapes are then refused.
-pub async fn check(connection: &mut Connection, session: &SessionState) -> Result<bool> {
-    let catalog = session.catalog.borrow().clone().unwrap_or_default();
-    let (all, is_read) = match read(connection, session, &catalog).await {
+/// Brings the catalog up to date with the premises of each of these shapes. Returns false if it could not read them all. No
+/// table's owner may stop the engine by a policy or a name that Postgres fails on, so only imported shapes are then refused.
+pub async fn check(
+    connection: &mut Connection,
+    (session, catalog): (&SessionState, &Catalog),
+    shapes: &[&[Premise]],
+    canonical: Canonical,
+) -> Result<bool> {
+    let mut all = match read(connection, catalog, shapes, canonical).await {
         Err(error) if error.is_contention() => return Ok(false),
         Err(error @ Error::Server { .. }) => {
             tracing::debug!(%error, "cannot read the policies");
-            let mut all = (*catalog.policies).clone();
-            all.values_mut().for_each(TablePolicies::doubt);
-            (all, false)
+            shapes.iter().copied().flatten().map(|it| (it.key(), PremiseState::default())).collect()
         }
-        all => (all?, true),
+        all => all?,
     };
-    let is_complete = is_read && all.values().all(|it| !it.hash.is_empty());
+    add_first_hashes(connection, session, shapes, &mut all).await?;
+    let is_complete = all.values().all(|it| !it.hash.is_empty());
     if all != *catalog.policies {
         session.announce(connection, CatalogEvent::PoliciesChanged(all.into())).await?;
     }
     Ok(is_complete)
 }
 
-/// It hashes only the policies that are not stored as they were.
-async fn read(connection: &mut Connection, session: &SessionState, catalog: &Catalog) -> Result<Policies> {
-    let (stored, mut all) = (connection.json::<Vec<Stored>>(STORED, &[]).await?, Policies::new());
-    let mut first_hashes: BTreeMap<String, String> = match stored.is_empty() {
-        true => BTreeMap::new(),
-        false => connection.json(&session.target.sql(FIRST_HASHES), &[]).await?,
-    };
-    for table in stored {
-        let key = TablePolicies::key(&table.name);
-        let known = catalog.policies.get(&key).cloned().unwrap_or_default();
-        let mut now = known.clone();
-        if known.stamp != table.stamp {
-            connection.set_next_lock_timeout(LOCK_TIMEOUT)?;
-            now = match table.hash(connection).await {
-                Err(Error::Server { .. }) => TablePolicies::default(),
-                hashed => hashed?,
-            };
+/// It prints only what is not stored as it was.
+async fn read(
+    connection: &mut Connection,
+    catalog: &Catalog,
+    shapes: &[&[Premise]],
+    canonical: Canonical,
+) -> Result<Policies> {
+    let by_key = BTreeMap::from_iter(shapes.iter().copied().flatten().map(|it| (it.key(), it)));
+    let (premises, mut all) = (Vec::from_iter(by_key.values().copied()), Policies::new());
+    if premises.is_empty() {
+        return Ok(all);
+    }
+    let mut changed = Vec::new();
+    for (key, stamp) in stamps_of(&premises, connection.json(FIND, &[&in_json(&premises), "false"]).await?) {
+        let known = catalog.policies.get(&key).filter(|it| it.stamp == stamp);
+        changed.extend(known.is_none().then(|| by_key[&key]));
+        all.insert(key, known.cloned().unwrap_or_default());
+    }
+    // A part that fails is halved, so that only what is locked, or cannot be printed, stays in doubt.
+    let mut parts = vec![&changed[..]];
+    while let Some(part) = parts.pop().filter(|it| !it.is_empty()) {
+        connection.set_next_lock_timeout(LOCK_TIMEOUT)?;
+        match find(connection, part, canonical).await {
+            Err(Error::Server { .. }) if part.len() == 1 => {}
+            Err(Error::Server { .. }) => parts.extend(part.chunks(part.len().div_ceil(2))),
+            found => all.extend(found?),
         }
-        now.first_hash = first_hashes.remove(&key);
-        let first = catalog.first_policies_hash(&table.name).unwrap_or_default();
-        let earliest = [first, &known.hash, &now.hash].into_iter().find(|it| !it.is_empty());
-        if let Some(hash) = earliest.filter(|_| now.first_hash.is_none())
-            && catalog.table_named(&table.name).is_some()
-        {
-            connection.execute(&session.target.sql(KEEP_FIRST_HASH), &[&key, hash]).await?;
-            now.first_hash = Some(hash.into());
-        }
-        all.insert(key, now);
     }
     Ok(all)
+}
+
+/// A first hash is taken only while the shape's other premises hold, since its migrations may have yet to run.
+async fn add_first_hashes(
+    connection: &mut Connection,
+    session: &SessionState,
+    shapes: &[&[Premise]],
+    all: &mut Policies,
+) -> Result<()> {
+    if !shapes.iter().copied().flatten().any(|it| it.is_as_first_seen) {
+        return Ok(());
+    }
+    let mut kept: BTreeMap<String, String> = connection.json(&session.target.sql(FIRST_HASHES), &[]).await?;
+    for premises in shapes {
+        let do_others_hold = premises.iter().all(|it| it.is_as_first_seen || it.holds(all));
+        for key in premises.iter().filter(|it| it.is_as_first_seen).map(Premise::key) {
+            let now = all.entry(key.clone()).or_default();
+            if do_others_hold && !now.hash.is_empty() && !kept.contains_key(&key) {
+                connection.execute(&session.target.sql(KEEP_FIRST_HASH), &[&key, &now.hash]).await?;
+                kept.insert(key.clone(), now.hash.clone());
+            }
+            now.first_hash = kept.get(&key).cloned();
+        }
+    }
+    Ok(())
 }

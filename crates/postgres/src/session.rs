@@ -33,6 +33,7 @@ use crate::lateness::RecentHeads;
 use crate::lock_budget::LockBudget;
 use crate::locks::LockedTables;
 use crate::money::MoneyLocale;
+use crate::named_shapes::ShapesWatch;
 use crate::pool::Pool;
 use crate::promotion::{self, StandbyCount};
 use crate::symptoms::Symptoms;
@@ -109,6 +110,7 @@ pub struct SessionState {
     pub symptoms: Mutex<Symptoms>,
     pub key_scans: Scans,
     pub standbys: Mutex<StandbyCount>,
+    shapes: tokio::sync::Mutex<ShapesWatch>,
     patient_joins: Semaphore,
     /// Has one permit, for the other joins that have met a lock. Many of those would otherwise fill the pool's queue.
     impatient_retries: Semaphore,
@@ -142,6 +144,7 @@ impl SessionState {
             symptoms: Mutex::default(),
             key_scans: Scans::default(),
             standbys: Mutex::default(),
+            shapes: tokio::sync::Mutex::default(),
             patient_joins: Semaphore::new(PATIENT_JOINS),
             impatient_retries: Semaphore::new(1),
             stream_connection: tokio::sync::Mutex::default(),
@@ -260,7 +263,7 @@ impl SessionState {
             Err(error) if error.is_contention() => false,
             checked => checked.map(|()| true)?,
         };
-        Ok(answered(crate::policies::check(connection, self)).await? && has_origins)
+        Ok(answered(self.shapes.lock().await.check(connection, self)).await? && has_origins)
     }
 
     /// Whether a join is between giving a table its replica identity and publishing it.
@@ -364,7 +367,7 @@ impl SessionState {
 }
 
 /// A file of shapes can have characters that the database's encoding lacks.
-fn in_ascii(json: &serde_json::Value) -> String {
+pub fn in_ascii(json: &serde_json::Value) -> String {
     let write =
         |unit: u16| if unit < 0x80 { char::from(unit as u8).into() } else { format!("\\u{unit:04x}") };
     json.to_string().encode_utf16().map(write).collect()

@@ -23,14 +23,14 @@ const DELIVERIES_PER_SAMPLE: u64 = 64;
 /// Decides which named shapes a node serves. It is called under the locks that publish a catalog, so it must not call
 /// the node.
 pub trait ShapesJudge: Send + Sync {
-    /// Takes each catalog whose named shapes or policies differ from the last one's, before any event under it is delivered.
+    /// Takes each catalog that [differs](Catalog::has_shapes_of) from the last one, before any event under it is delivered.
     fn take_catalog(&self, catalog: &Arc<Catalog>);
 
     fn serves(&self, shape: &ShapeName) -> bool;
 }
 
 pub(crate) fn has_other_shapes(former: &Catalog, catalog: &Catalog) -> bool {
-    catalog.named_shapes != former.named_shapes || catalog.policies != former.policies
+    !catalog.has_shapes_of(former)
 }
 
 /// What all the subscriptions of one named shape have done since the last report.

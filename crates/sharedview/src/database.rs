@@ -27,6 +27,7 @@ impl SourceArguments {
                 (false, true) => SlotPolicy::Unbounded,
                 (false, false) => SlotPolicy::Bounded,
             },
+            shapes: Some(crate::shapes::reader()),
             ..Config::new(url)
         })
     }

@@ -1,34 +1,72 @@
-//! Tells whether a shape that `import-rls` wrote still says what its tables' policies do.
+//! The premises on which a shape that `import-rls` wrote says what its tables' policies do.
 
 use std::collections::BTreeMap;
 
-use sv_model::{Policies, TablePolicies};
-use sv_query::{Query, Shape};
+use sv_model::{Check, Policies, Premise, TableName};
+
+use super::named::{NamedShape, Recorded};
+use super::used_names::names_in;
 
 /// `import-rls` writes a comment that begins so on the line before each shape.
 pub(crate) const IMPORTED_MARK: &str = "# Policies: ";
+/// A filter with none of these words means the same in every time zone.
+const WORDS_OF_TIME: [&str; 9] = [
+    "date",
+    "time",
+    "timestamp",
+    "interval",
+    "date_trunc",
+    "date_part",
+    "extract",
+    "current_date",
+    "localtimestamp",
+];
 
 pub struct Imported {
-    /// The [keys](TablePolicies::key) of the tables that the shape reads.
-    tables: Vec<String>,
-    /// Those of the tables that had row-level security. Earlier releases wrote none.
-    pub hashes: Option<BTreeMap<String, String>>,
+    /// It is `None` if the shape has only the comment, so that nothing shows which policies it came from.
+    pub premises: Option<Vec<Premise>>,
 }
 
 impl Imported {
-    pub fn new(shape: &Shape, hashes: Option<BTreeMap<String, String>>) -> Imported {
-        let tables = Query::parse(shape).map(|query| query.tables()).unwrap_or_default();
-        Imported { tables: tables.iter().map(TablePolicies::key).collect(), hashes }
+    pub fn new(shape: &NamedShape, recorded: Option<Recorded>) -> Imported {
+        let premises = recorded.map(|it| match it {
+            Recorded::Premises(premises) => premises,
+            Recorded::Hashes(hashes) => premises_of_earlier_release(shape, &hashes),
+        });
+        Imported { premises }
     }
 
-    /// Whether any of its tables has other policies now. With none in the whole database, no row is forbidden.
-    pub fn is_stale(&self, policies: &Policies) -> bool {
-        let has_changed = |table: &String| match (&self.hashes, policies.get(table)) {
-            (Some(hashes), now) => hashes.get(table) != now.map(|it| &it.hash),
-            (None, now) => {
-                now.is_some_and(|it| it.first_hash.as_ref().is_some_and(|first| *first != it.hash))
-            }
-        };
-        !policies.is_empty() && self.tables.iter().any(has_changed)
+    /// Says what no longer holds, if anything.
+    pub fn staleness(&self, policies: &Policies) -> Option<String> {
+        let Some(premises) = &self.premises else { return Some("it has no `policies`".into()) };
+        premises.iter().find(|it| !it.holds(policies)).map(|it| format!("{} has changed", it.key()))
     }
+
+    /// Whether the shape trusts the grants that the engine first saw.
+    pub fn lacks_rights(&self) -> bool {
+        self.premises.iter().flatten().any(|it| it.is_as_first_seen)
+    }
+}
+
+fn premises_of_earlier_release(shape: &NamedShape, hashes: &BTreeMap<String, String>) -> Vec<Premise> {
+    let (tables, example, role) = (shape.tables(), shape.example(), shape.required_role().map(String::from));
+    let hashed = |TableName { schema, name }: &TableName| Premise {
+        hash: hashes.get(&format!("{schema}.{name}")).cloned(),
+        ..Premise::new(Check::EarlierPolicies, &[schema, name])
+    };
+    let names = Vec::from_iter(tables.iter().flat_map(|it| [&*it.schema, &it.name]));
+    let columns = example.columns.as_deref().map(|it| names_in(it).collect());
+    let mut of_role = vec![
+        Premise::new(Check::Usage, &names[..1]),
+        Premise { columns, ..Premise::new(Check::Select, &names[..2]) },
+        Premise { is_as_first_seen: true, ..Premise::new(Check::EarlierRights, &names) },
+    ];
+    if example.filter.iter().flat_map(|it| names_in(it)).any(|it| WORDS_OF_TIME.contains(&&*it)) {
+        of_role.push(Premise { is_as_first_seen: true, ..Premise::new(Check::Setting, &["TimeZone"]) });
+    }
+    tables
+        .iter()
+        .map(hashed)
+        .chain(of_role.into_iter().map(|it| Premise { role: role.clone(), ..it }))
+        .collect()
 }

@@ -3,7 +3,8 @@
 //! The version in force follows the catalog, and never goes back. Another file *contests* it if the operator may have
 //! meant that one instead: the file with which the node started, or a [possible successor](ShapesVersion::may_replace).
 //! The node then serves only the shapes on which they all agree, under the lowest of their limits. Nor does it serve a shape
-//! that was [imported](super::imported) from policies which have changed since.
+//! that was [imported](super::imported) from policies or rights which have changed since, or one whose
+//! [names](super::used_names) a migration has given to other columns.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -27,7 +28,9 @@ const NEW_SHAPE_PATIENCE: Duration = Duration::from_secs(2);
 
 const CONTESTED: &str =
     "this node cannot tell which definition of the shape is meant: its health check says why";
-const STALE: &str = "the policies from which the shape was imported have changed: run import-rls again";
+const MISNAMED: &str = "a migration has given a name in the shape to another column or table: this node's health check says which";
+const STALE: &str =
+    "the policies or rights from which the shape was imported have changed: run import-rls again";
 
 /// A version, with its file parsed.
 pub struct LoadedShapes {
@@ -118,7 +121,7 @@ struct State {
     withheld: Withheld,
 }
 
-/// The shapes that a node refuses because they are contested, or their policies have changed.
+/// The shapes that a node refuses because they are contested, or no longer mean what they did.
 #[derive(Clone, Default)]
 pub struct Withheld {
     pub by_own_file: BTreeSet<String>,
@@ -126,6 +129,8 @@ pub struct Withheld {
     pub by_hearsay: BTreeSet<String>,
     pub by_rival: BTreeSet<String>,
     pub by_policies: BTreeSet<String>,
+    /// Each comes with the reason.
+    pub by_names: BTreeMap<String, String>,
 }
 
 impl Withheld {
@@ -138,7 +143,9 @@ impl Withheld {
     }
 
     fn has(&self, name: &str) -> bool {
-        self.by_policies.contains(name) || self.contested().iter().any(|it| it.contains(name))
+        self.by_policies.contains(name)
+            || self.by_names.contains_key(name)
+            || self.contested().iter().any(|it| it.contains(name))
     }
 }
 
@@ -185,7 +192,8 @@ impl State {
         let LoadedShapes { file, unreadable, .. } = &*self.current;
         self.unreadable = unreadable.clone();
         let (mut limits, mut withheld) = (file.limits.on_node_with(self.view_bytes), Withheld::default());
-        withheld.by_policies = file.stale_shapes(&catalog.policies);
+        withheld.by_policies = file.stale_shapes(&catalog.policies).into_keys().collect();
+        withheld.by_names = file.misnamed_shapes(&catalog.meanings);
         let mut contest = |other: &ShapesFile, withheld: &mut BTreeSet<String>| {
             limits = limits.within(other.limits.on_node_with(self.view_bytes));
             let names = file.shapes.keys().chain(other.shapes.keys());
@@ -347,6 +355,9 @@ impl ShapesInForce {
                 Err(Problem::Unavailable("this node cannot read the shapes"))
             }
             State { withheld, .. } if withheld.by_policies.contains(name) => Err(Problem::Unavailable(STALE)),
+            State { withheld, .. } if withheld.by_names.contains_key(name) => {
+                Err(Problem::Unavailable(MISNAMED))
+            }
             State { withheld, .. } if withheld.has(name) => Err(Problem::Unavailable(CONTESTED)),
             State { current, .. } => Ok(current.clone()),
         };

@@ -25,5 +25,6 @@ mod tables;
 pub mod term;
 mod tickets;
 pub mod tokens;
+mod used_names;
 pub mod users;
 pub mod warrant;

@@ -1,11 +1,12 @@
 //! Named shapes: the operator writes the SQL, and a token or a request gives values. A request may narrow the result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use hyper::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
+use sv_model::{Premise, TableName};
 use sv_query::{Lexeme, Narrowing, Origin, Permission, Query, QueryError, ReplicaMode, Shape, Window};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -14,6 +15,7 @@ use super::error::AccessError;
 use super::parameters::{Parameters, is_reserved, refuse_blank};
 use super::quota::RequestLimit;
 use super::subqueries::{Subqueries, unused_claim};
+use super::used_names::{UsedNames, names_in};
 use crate::transport::problem::Problem;
 
 #[derive(Deserialize)]
@@ -42,8 +44,17 @@ pub struct Definition {
     public: bool,
     #[serde(default)]
     relations: BTreeMap<String, Relation>,
-    /// The hash that each table's policies had when `import-rls` wrote the shape.
-    pub(crate) policies: Option<BTreeMap<String, String>>,
+    /// What `import-rls` went by when it wrote the shape.
+    pub(crate) policies: Option<Recorded>,
+}
+
+/// A shape's `policies`.
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "`policies` must be as `import-rls` wrote it")]
+pub enum Recorded {
+    Premises(Vec<Premise>),
+    /// An earlier release wrote a hash for each table with row-level security, and nothing about the role.
+    Hashes(BTreeMap<String, String>),
 }
 
 /// One entry of `[shapes.NAME.relations]`.
@@ -124,6 +135,35 @@ impl NamedShape {
         let origin = |param: &Param| if let Param::Claim(_) = param { Origin::Claim } else { Origin::Client };
         let values = self.definition.params.iter().map(|param| Some((String::new(), origin(param))));
         Shape { params: BTreeMap::new(), ..self.with(values.collect(), ReplicaMode::Default) }
+    }
+
+    /// Its own table, and then those of its subqueries.
+    pub(crate) fn tables(&self) -> Vec<TableName> {
+        Query::parse(&self.example()).expect("it was parsed when the file was read").tables()
+    }
+
+    /// The names that it may use for each table's columns. Its filter is not bound here, so all its words count for every table.
+    pub(crate) fn used_names(&self) -> Vec<(TableName, UsedNames)> {
+        let Definition { filter, columns, queryable_columns, lookup_columns, order_by, relations, .. } =
+            &self.definition;
+        let names = |texts: &[&Option<String>]| {
+            BTreeSet::from_iter(texts.iter().copied().flatten().flat_map(|it| names_in(it)))
+        };
+        let in_filter = || UsedNames { deciding: names(&[filter]), ..UsedNames::default() };
+        let mut all = Vec::from_iter(self.tables().into_iter().map(|table| (table, in_filter())));
+        let own = &mut all[0].1;
+        own.deciding.extend(names(&[order_by]));
+        own.deciding
+            .extend(relations.values().flat_map(|it| it.on.keys()).flat_map(|it| UsedNames::spellings(it)));
+        own.revealing = names(&[columns, queryable_columns, lookup_columns]);
+        own.sent = columns.as_ref().or(queryable_columns.as_ref()).map(|it| names_in(it).collect());
+        all
+    }
+
+    /// The role that `import-rls` has the token name, if it can be told from the other required claims.
+    pub(crate) fn required_role(&self) -> Option<&str> {
+        let require = &self.definition.require;
+        require.get("role").or(require.values().next().filter(|_| require.len() == 1))?.as_str()
     }
 
     /// The example as a client would narrow it, if that reads more of the definition.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_model::Policies;
+use sv_model::{FileId, Meanings, Policies, Premise, TableName};
 use sv_query::Shape;
 use toml::de::{DeTable, DeValue};
 
@@ -16,6 +16,7 @@ use super::parameters::Parameters;
 use super::quota::{Limits, parse_duration};
 use super::relations;
 use super::subqueries::{Subqueries, Subquery};
+use super::used_names::UsedNames;
 use crate::transport::problem::Problem;
 
 /// A misspelt key is an error, since a `where` that was ignored would open the whole table.
@@ -57,7 +58,7 @@ impl ShapesFile {
     }
 
     /// Reads a file that some build has put in force. It must keep its meaning, so a new refusal belongs in [`Self::parse`].
-    pub(crate) fn parse_accepted(text: &str) -> Result<ShapesFile, AccessError> {
+    pub fn parse_accepted(text: &str) -> Result<ShapesFile, AccessError> {
         let malformed = |error: toml::de::Error| AccessError(error.to_string());
         let Contents { revision, pool, limits, subqueries, shapes } =
             toml::from_str(text).map_err(malformed)?;
@@ -78,11 +79,11 @@ impl ShapesFile {
             let line_before =
                 file.lines.get(&vec!["shapes".into(), name.clone()]).and_then(|it| it.checked_sub(2));
             let is_marked = line_before.is_some_and(|it| text_lines[it].starts_with(IMPORTED_MARK));
-            let hashes = definition.policies.take();
+            let recorded = definition.policies.take();
             let shape = NamedShape::new(definition, &subqueries)
                 .map_err(|error| AccessError(file.about(&name, error.parameter, &error.message)))?;
-            if is_marked || hashes.is_some() {
-                file.imported.insert(name.clone(), Imported::new(&shape.example(), hashes));
+            if is_marked || recorded.is_some() {
+                file.imported.insert(name.clone(), Imported::new(&shape, recorded));
             }
             file.shapes.insert(name, Arc::new(shape));
         }
@@ -156,21 +157,91 @@ impl ShapesFile {
         true
     }
 
-    /// The shapes that were imported from policies which have changed since, and those whose relations lead to one.
-    pub fn stale_shapes(&self, policies: &Policies) -> BTreeSet<String> {
-        let stale = self.imported.iter().filter(|(_, it)| it.is_stale(policies));
-        let mut stale = BTreeSet::from_iter(stale.map(|(name, _)| name.clone()));
-        while let Some((name, _)) = self.shapes.iter().find(|(name, shape)| {
-            !stale.contains(*name) && shape.relations().values().any(|it| stale.contains(&it.shape))
-        }) {
-            stale.insert(name.clone());
-        }
-        stale
+    /// The premises of each imported shape.
+    pub fn premises(&self) -> impl Iterator<Item = &Vec<Premise>> {
+        self.imported.values().filter_map(|it| it.premises.as_ref())
     }
 
-    /// The shapes that an earlier release imported, with no hashes of their policies.
-    pub fn shapes_without_hashes(&self) -> Vec<&str> {
-        self.imported.iter().filter(|(_, it)| it.hashes.is_none()).map(|(name, _)| &**name).collect()
+    /// The imported shapes whose premises no longer hold, and those whose relations lead to one, each with the reason.
+    pub fn stale_shapes(&self, policies: &Policies) -> BTreeMap<String, String> {
+        self.with_those_leading_to(
+            self.imported
+                .iter()
+                .filter_map(|(name, it)| Some((name.clone(), it.staleness(policies)?)))
+                .collect(),
+        )
+    }
+
+    /// The shapes that an earlier release imported, with no record of their role's rights.
+    pub fn shapes_without_rights(&self) -> Vec<&str> {
+        self.imported.iter().filter(|(_, it)| it.lacks_rights()).map(|(name, _)| &**name).collect()
+    }
+
+    /// Each shape, with each table whose names it uses.
+    pub fn readers(&self) -> impl Iterator<Item = (sv_model::Definition, TableName)> {
+        self.shapes.keys().flat_map(|name| {
+            let definition = self.definition(name);
+            self.used_names(name).into_iter().map(move |(table, _)| (definition.clone(), table))
+        })
+    }
+
+    /// The shapes that use a name which a migration has given to something else since they were written, and those whose
+    /// relations lead to one, each with the reason.
+    pub(crate) fn misnamed_shapes(&self, meanings: &Meanings) -> BTreeMap<String, String> {
+        let mut found = BTreeMap::new();
+        for (table, reuse) in
+            meanings.tables.values().flat_map(|it| it.reuses.iter().map(|reuse| (&it.name, reuse)))
+        {
+            for reader @ (name, _) in reuse.readers.iter().filter(|(name, _)| self.shapes.contains_key(name))
+            {
+                if self.definition(name) == *reader
+                    && self
+                        .used_names(name)
+                        .iter()
+                        .any(|(own, used)| own == table && used.are_affected_by(reuse))
+                {
+                    let reason = match &reuse.column {
+                        Some((column, former)) => {
+                            format!("`{column}` of {table} is now the column that was `{former}`")
+                        }
+                        None => format!("{table} is now another table"),
+                    };
+                    found.insert(name.clone(), reason);
+                }
+            }
+        }
+        self.with_those_leading_to(found)
+    }
+
+    /// The catalog keeps these, so every build must give one definition the same hash.
+    fn definition(&self, name: &str) -> sv_model::Definition {
+        let mut written =
+            serde_json::json!([self.written["shapes"][name], self.shapes[name].example().filter]);
+        written.sort_all_objects();
+        (name.into(), FileId::of(&written.to_string()))
+    }
+
+    fn used_names(&self, name: &str) -> Vec<(TableName, UsedNames)> {
+        let mut all = self.shapes[name].used_names();
+        for relation in self.shapes[name].relations().values() {
+            let deciding = relation.on.values().flat_map(|it| UsedNames::spellings(it)).collect();
+            all.push((
+                self.shapes[&relation.shape].tables().remove(0),
+                UsedNames { deciding, ..UsedNames::default() },
+            ));
+        }
+        all
+    }
+
+    fn with_those_leading_to(&self, mut refused: BTreeMap<String, String>) -> BTreeMap<String, String> {
+        while let Some((name, relation)) =
+            self.shapes.iter().filter(|(name, _)| !refused.contains_key(*name)).find_map(|(name, shape)| {
+                Some((name, shape.relations().values().find(|it| refused.contains_key(&it.shape))?))
+            })
+        {
+            refused.insert(name.clone(), format!("it has a relation to {}", relation.shape));
+        }
+        refused
     }
 
     /// Puts the shape's name, and the line of one of its keys, before a message.

@@ -184,7 +184,7 @@ impl Edge {
         *former_epoch = known.as_ref().map(|it| it.epoch).filter(|it| *it != edition.epoch).or(*former_epoch);
         let (new, former) = (&edition.catalog, known.take().unwrap_or_default().catalog);
         if let Some(judge) = judge
-            && (new.named_shapes != former.named_shapes || new.policies != former.policies)
+            && !new.has_shapes_of(&former)
         {
             judge.take_catalog(new);
             let inboxes = placement.nodes.values().flat_map(|it| it.link.inboxes());

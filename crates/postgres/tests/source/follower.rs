@@ -386,7 +386,6 @@ impl Follower {
                 self.catalog.policies = policies;
                 None
             }
-            CatalogEvent::PoliciesTouched(_) => None,
             CatalogEvent::ReplicatedChanged(tables) => {
                 self.catalog.replicated = tables;
                 None

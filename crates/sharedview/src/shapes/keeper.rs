@@ -46,6 +46,8 @@ const SAME_REVISION: &str = "in a cluster, a changed file needs a higher `revisi
     date, or raise its `revision`. A file with none can be followed by one that begins with `revision = 1`";
 const RIVALLED: &str = "the cluster has had another file with some of these shapes' names and the same `revision`, or none. \
     Raise this file's `revision` if it replaces that one, or give it a `pool` if that one is for other nodes";
+const MISNAMED: &str =
+    "If it is meant to send that, change its definition, or send SIGHUP with the file unchanged";
 const KEPT_SHAPES: &str = "SELECT coalesce(json_agg(version), '[]') \
     FROM @name@.facts, json_array_elements(message::json) version WHERE history = 'shapes'";
 const IS_INSTALLED: &str = "SELECT to_json(EXISTS (SELECT FROM pg_namespace WHERE nspname = $1::text))";
@@ -61,6 +63,11 @@ fn check_limits(file: &ShapesFile, heartbeat: Duration) -> Result<()> {
         "max_offset_age must be at least three times --heartbeat, or idle clients would keep refetching"
     );
     Ok(())
+}
+
+/// Whether the file is in force and in the log, from which the leader learns what its shapes take for granted.
+fn has_arrived(file: &LoadedShapes, in_force: &LoadedShapes) -> bool {
+    in_force.version.text == file.version.text && in_force.version.number > 0
 }
 
 fn is_other_pool(a: &ShapesVersion, b: &ShapesVersion) -> bool {
@@ -134,13 +141,6 @@ impl Keeper {
             heartbeat: arguments.http.heartbeat,
             report: Mutex::default(),
         })
-    }
-
-    /// Whether the file is in force, and the log has been told of it if other nodes' files may be compared with it.
-    fn has_arrived(&self, file: &LoadedShapes, in_force: &LoadedShapes) -> bool {
-        let ShapesVersion { number, revision, pool, text, .. } = &*in_force.version;
-        let is_private = !self.is_in_cluster && revision.is_none() && pool.is_none();
-        *text == file.version.text && (*number > 0 || is_private)
     }
 
     /// Whether its own file differs from the one it last ran with, and is not known to be older. An empty disk cannot tell.
@@ -256,7 +256,7 @@ impl Keeper {
         let Report { start, file, refused, .. } = &*self.report.lock();
         let start = start.clone().unwrap_or(Err(UNCHECKED.into()));
         start.map_err(|reason| self.not_in_force(&reason))?;
-        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies } =
+        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies, by_names } =
             self.in_force.withheld();
         let withheld = [
             (by_own_file, "they differ between the file in force and the one with which this node started"),
@@ -277,7 +277,12 @@ impl Keeper {
         let withheld = withheld.map(|(shapes, why)| {
             format!("the shapes {} are refused, since {why}", Vec::from_iter(shapes).join(", "))
         });
-        let unhashed = super::rls::warning_of_missing_hashes(&self.in_force.current().file);
+        let withheld = withheld.chain(
+            by_names
+                .iter()
+                .map(|(shape, why)| format!("the shape {shape} is refused, since {why}. {MISNAMED}")),
+        );
+        let unhashed = super::rls::warning_of_missing_rights(&self.in_force.current().file);
         Ok(file.iter().cloned().chain(withheld).chain(unhashed).chain(refused.iter().cloned()).collect())
     }
 
@@ -296,7 +301,7 @@ impl Keeper {
             self.note(&self.first_instruction(arguments.is_dev));
         }
         if arguments.is_single_process()
-            && self.is_new().unwrap_or(!self.has_arrived(&self.own, &self.own))
+            && self.is_new().unwrap_or(self.own.version.revision.is_some() || self.own.version.pool.is_some())
             && let Ok(source) = arguments.source.config()
         {
             self.report.lock().obstacle = Some(UNCHECKED.into());
@@ -512,7 +517,7 @@ impl Keeper {
             }
             let goes_back = self.former().is_some_and(|it| it.files[1..].contains(&new.version.files[0]));
             version.is_deliberate = is_request || goes_back;
-            if self.has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
+            if has_arrived(new, &old) || is_first && !catalog.lacks_shapes(&version) {
                 // A request is logged even if it changes nothing, since an earlier one may still be on its way.
                 let is_news = is_request && old.version.number < given.number || !overruled.is_empty();
                 if is_news && catalog.lacks_shapes(&version) {

@@ -16,6 +16,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use sv_http::ShapesFile;
+use sv_postgres::{Assumptions, ShapesReader};
 
 use self::arguments::{CheckArguments, ExplainArguments, ShapesCommand};
 use self::check::{Finding, Rules, Verdict};
@@ -24,6 +25,21 @@ use self::schema::Schema;
 pub fn read(path: &Path) -> Result<ShapesFile> {
     let read = || anyhow::Ok(ShapesFile::parse(&std::fs::read_to_string(path)?)?);
     read().with_context(|| format!("cannot read the shapes in {}", path.display()))
+}
+
+/// Lets the leader watch what the files of shapes take for granted.
+pub fn reader() -> ShapesReader {
+    // No node of this build serves a file that it cannot read.
+    let read = |text: &str| {
+        ShapesFile::parse_accepted(text).map_or_else(
+            |_| Assumptions::default(),
+            |file| Assumptions {
+                premises: file.premises().cloned().collect(),
+                readers: file.readers().collect(),
+            },
+        )
+    };
+    ShapesReader { read, canonical: rls::canonical }
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -52,13 +68,14 @@ async fn print_check(arguments: &CheckArguments) -> Result<()> {
     let (failed, all) =
         (findings.iter().filter(|it| it.verdict == Verdict::Refused).count(), file.shapes.len());
     ensure!(failed == 0, "{failed} of {all} shapes failed the check");
-    rls::warning_of_missing_hashes(&file).inspect(|it| println!("warning: {}, {it}", path.display()));
-    let stale = Vec::from_iter(file.stale_shapes(&schema.database.policies().await?)).join(", ");
-    match stale.is_empty() {
-        true => println!("{all} of {all} shapes can be served."),
-        false => {
-            println!("error: {}, the shapes {stale} would be refused, since {}", path.display(), rls::STALE)
-        }
+    rls::warning_of_missing_rights(&file).inspect(|it| println!("warning: {}, {it}", path.display()));
+    let stale = rls::stale_shapes(&file, &mut schema.database).await?;
+    if stale.is_empty() {
+        println!("{all} of {all} shapes can be served.");
+    } else {
+        let names = Vec::from_iter(stale.keys().map(String::as_str)).join(", ");
+        println!("error: {}, the shapes {names} would be refused, since {}", path.display(), rls::STALE);
+        stale.iter().for_each(|(name, why)| println!("  {}", sv_model::one_line(&format!("{name}: {why}"))));
     }
     if arguments.against_rls {
         let differences = rls::compare::differences(&file, arguments, schema).await?;

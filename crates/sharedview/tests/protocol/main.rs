@@ -23,6 +23,7 @@ mod polls;
 mod program;
 mod proxies;
 mod relays;
+mod reused_names;
 mod scans;
 mod shape_changes;
 mod shape_deploys;

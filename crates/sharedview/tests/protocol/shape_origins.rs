@@ -13,8 +13,8 @@ use crate::shape_instructions::{recorded, single, successor};
 
 /// Copies the versions that one database keeps to another, as a dump does.
 async fn restore(from: &Postgres, to: &Postgres) -> Result<()> {
-    let kept: String =
-        from.connect().await?.query_one("SELECT message::text FROM sharedview.facts", &[]).await?.get(0);
+    let kept = "SELECT message::text FROM sharedview.facts WHERE history = 'shapes'";
+    let kept: String = from.connect().await?.query_one(kept, &[]).await?.get(0);
     let to = to.connect().await?;
     to.execute("DELETE FROM sharedview.facts", &[]).await?;
     to.execute("INSERT INTO sharedview.facts VALUES ('shapes', $1::text::json)", &[&kept]).await?;

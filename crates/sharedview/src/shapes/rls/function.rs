@@ -22,7 +22,7 @@ const FUNCTIONS: &str = "SELECT to_json(ARRAY(SELECT json_build_object(
     'id', p.oid::text, 'may_use_schema', has_schema_privilege($4::text, n.oid, 'USAGE'), 'defaults', proargdefaults::text,
     'variables', coalesce(proargnames, '{}'), 'has_output_first', coalesce(array_to_string(proargmodes, '') ~ 'o[ib]', false),
     'has_text_result', (SELECT typcollation <> 0 FROM pg_type WHERE oid = prorettype),
-    'name', proname, 'language', lanname, 'source', coalesce(pg_get_function_sqlbody(p.oid), prosrc), 'is_strict', proisstrict,
+    'signature', ARRAY[nspname::text, proname::text, oidvectortypes(proargtypes)], 'name', proname, 'language', lanname, 'source', coalesce(pg_get_function_sqlbody(p.oid), prosrc), 'is_strict', proisstrict,
     'tree', prosqlbody::text, 'may_be_called', has_function_privilege($4::text, p.oid, 'EXECUTE'),
     'is_variadic', provariadic <> 0, 'returns_rows', proretset, 'result', format_type(prorettype, -1), 'settings', coalesce(proconfig, '{}'),
     'definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END,
@@ -62,6 +62,8 @@ pub enum SearchPath {
 pub struct Function {
     pub id: String,
     pub may_use_schema: bool,
+    /// Its schema, its name and the types of its arguments.
+    pub signature: Vec<String>,
     name: String,
     language: String,
     source: String,
@@ -108,6 +110,24 @@ impl Function {
     /// It is empty if the function is in another language.
     fn body(&self) -> Result<Vec<Item>> {
         if matches!(&*self.language, "sql" | "plpgsql") { parse(&self.source) } else { Ok(Vec::new()) }
+    }
+
+    /// The names that Postgres may look up by the search path whenever it runs.
+    pub fn bare_names(&self) -> Result<Vec<String>> {
+        fn collect(items: &[Item], names: &mut Vec<String>) {
+            for (at, item) in items.iter().enumerate() {
+                match item {
+                    Item::Parentheses(inner) => collect(inner, names),
+                    _ if items[..at].last().is_some_and(|it| it.is(".")) => {}
+                    token => names.extend(token.name().map(String::from)),
+                }
+            }
+        }
+        let mut names = Vec::new();
+        if self.tree.is_none() {
+            collect(&self.body()?, &mut names);
+        }
+        Ok(names)
     }
 
     /// The search paths that it may run with, given those of its caller.

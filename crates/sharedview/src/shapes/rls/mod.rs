@@ -1,6 +1,7 @@
 //! Row-level security: `shapes import-rls` writes a role's policies as named shapes, and `shapes check --against-rls`
 //! compares the two.
 
+mod canonical;
 mod catalog;
 pub mod compare;
 mod function;
@@ -9,41 +10,80 @@ mod session;
 mod syntax;
 mod translate;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use sv_http::ShapesFile;
 use sv_model::value::Ty;
-use sv_model::{Clock, Policies, TableName, TablePolicies, one_line};
+use sv_model::{Check, Clock, Policies, Premise, TableName, one_line};
 use sv_ports::IngestError;
+use sv_postgres::Describer;
 use sv_query::{Lexeme, Query, QueryError, Shape};
 
+pub use self::canonical::canonical;
 use self::session::{Session, guards_a_cast};
+use self::syntax::has_any;
 use self::translate::{Bodies, Translator, tidied};
 use super::arguments::{ImportArguments, RoleArguments};
 use super::schema::Schema;
 use super::sql::{Item, bare, parse, print};
 
-pub const STALE: &str =
-    "the policies that they were imported from have changed. Run `sharedview shapes import-rls` again";
+pub const STALE: &str = "the policies or rights that they were imported from have changed, or were not recorded. Run `sharedview shapes import-rls` again";
 
-pub fn warning_of_missing_hashes(file: &ShapesFile) -> Option<String> {
-    let shapes = Some(file.shapes_without_hashes()).filter(|it| !it.is_empty())?.join(", ");
+pub fn warning_of_missing_rights(file: &ShapesFile) -> Option<String> {
+    let shapes = Some(file.shapes_without_rights()).filter(|it| !it.is_empty())?.join(", ");
     Some(format!(
-        "the shapes {shapes} were imported by an earlier release, so a change that their policies had before this one first \
-        synced them goes unnoticed. Run `sharedview shapes import-rls` again"
+        "the shapes {shapes} were imported by an earlier release, so a membership that their role lost before this one first \
+        ran goes unnoticed. Run `sharedview shapes import-rls` again"
     ))
 }
 
+/// The shapes that a node would refuse, each with the reason. Only a node knows what it has first seen.
+pub async fn stale_shapes(file: &ShapesFile, database: &mut Describer) -> Result<BTreeMap<String, String>> {
+    let mut policies = database.policies(&Vec::from_iter(file.premises().flatten()), canonical).await?;
+    policies.values_mut().for_each(|it| it.first_hash = Some(it.hash.clone()));
+    Ok(file.stale_shapes(&policies))
+}
+
+/// A table's entry in a file of shapes, without its `policies`.
+struct Entry {
+    text: String,
+    premises: BTreeSet<Premise>,
+}
+
 pub async fn import(arguments: &ImportArguments) -> Result<()> {
-    let role = &arguments.policies.role;
     let mut schema = Schema::open(&arguments.source.config()?, arguments.text_order.policy()).await?;
-    // They are read first, so a policy that changes during the import gets its shapes refused.
-    schema.catalog.policies = schema.database.policies().await?.into();
+    // Only a translation finds the premises. The one that counts comes after their hashes, so that a policy which changes
+    // during the import gets its shapes refused.
+    let draft = entries(arguments, &mut schema).await?;
+    let premises = BTreeSet::from_iter(draft.iter().flat_map(|(_, entry)| entry).flat_map(|it| &it.premises));
+    let policies = schema.database.policies(&Vec::from_iter(premises), canonical).await?;
+    let (mut written, entries) = (0, entries(arguments, &mut schema).await?);
+    let mut file = String::new();
+    for (table, entry) in &entries {
+        written += usize::from(entry.is_ok());
+        file += &match entry {
+            Ok(Entry { text, premises }) => format!("{text}{}\n", premises_key(premises, &policies)?),
+            Err(error) => format!("# {}\n\n", one_line(&format!("{table} is left out: {error:#}"))),
+        };
+    }
+    print!("{file}");
+    let (count, role) = (entries.len(), &arguments.policies.role);
+    ensure!(written > 0, "{count} tables have row-level security, and none gives {role} a shape");
+    eprintln!("Wrote shapes for {written} of the {count} tables that have row-level security.");
+    Ok(())
+}
+
+/// For each table with row-level security, its entry or why it is left out.
+async fn entries(
+    arguments: &ImportArguments,
+    schema: &mut Schema,
+) -> Result<Vec<(TableName, Result<Entry>)>> {
+    let role = &arguments.policies.role;
     let tables = catalog::restricted_tables(&mut schema.database).await?;
     let mut bodies = Bodies::new();
-    let (mut names, count) = (Vec::new(), tables.len());
+    let (mut names, mut entries) = (Vec::new(), Vec::new());
     for (table, written) in tables {
         let rights = catalog::rights(&mut schema.database, &table, role).await?;
         let mut name = if table.schema == "public" {
@@ -55,35 +95,42 @@ pub async fn import(arguments: &ImportArguments) -> Result<()> {
         while names.contains(&name) {
             name.push('_');
         }
-        match shape_of(&name, (&table, &written), (&rights, &mut bodies), arguments, &mut schema).await {
-            Ok(shape) => {
-                println!("{shape}");
-                names.push(name);
-            }
+        match shape_of(&name, (&table, &written), (&rights, &mut bodies), arguments, schema).await {
             Err(error) if matches!(error.downcast_ref(), Some(IngestError::Unavailable(_))) => {
                 return Err(error);
             }
-            Err(error) => println!("# {}\n", one_line(&format!("{table} is left out: {error:#}"))),
+            entry => {
+                names.extend(entry.is_ok().then_some(name));
+                entries.push((table, entry));
+            }
         }
     }
-    ensure!(!names.is_empty(), "{count} tables have row-level security, and none gives {role} a shape");
-    eprintln!("Wrote shapes for {} of the {count} tables that have row-level security.", names.len());
-    Ok(())
+    Ok(entries)
 }
 
-/// The table's entry in a file of shapes, which has been planned.
+/// The table's entry, which has been planned.
 async fn shape_of(
     name: &str,
     (table, written): (&TableName, &str),
     (rights, bodies): (&catalog::Rights, &mut Bodies),
     ImportArguments { policies: RoleArguments { role, setting }, role_claim, any_token, .. }: &ImportArguments,
     schema: &mut Schema,
-) -> Result<String> {
+) -> Result<Entry> {
     ensure!(rights.may_use_schema, "{role} may not use its schema");
     ensure!(rights.is_restricted, "its policies do not apply to {role}, which owns it or may bypass them");
     ensure!(rights.policies.iter().any(|it| it.is_permissive), "no policy lets {role} read it");
-    let filter =
+    let (filter, mut premises) =
         Translator::new(&mut schema.database, bodies).filter(table, parse(written)?.remove(0), role).await?;
+    let setting_of_role =
+        |name: &str| Premise { role: Some(role.clone()), ..Premise::new(Check::Setting, &[name]) };
+    // A role's own value takes the place of a claim that the token lacks.
+    let is_read = |name: &str| {
+        filter
+            .iter()
+            .any(|it| has_any(it, &|it| it[0].text().is_some_and(|it| it.eq_ignore_ascii_case(name))))
+    };
+    premises.extend(setting.iter().filter(|(name, _)| is_read(name)).map(|(name, _)| setting_of_role(name)));
+    premises.insert(setting_of_role("row_security"));
     let mut session = Session { settings: setting, claims: Vec::new() };
     let filter = filter.map(|it| session.bind(bare(&it))).transpose()?.map(|it| tidied(&it));
     ensure!(
@@ -136,14 +183,24 @@ async fn shape_of(
             "its policies count days or local times in {zone}, and the engine's are in UTC: write its shape by hand"
         );
     }
-    Ok(entry + &hashes_line(&Query::parse(&shape)?.tables(), &schema.catalog.policies))
+    premises.extend(may_use_zone.then(|| setting_of_role("TimeZone")));
+    Ok(Entry { text: entry, premises })
 }
 
-fn hashes_line(tables: &[TableName], policies: &Policies) -> String {
-    let keys = BTreeSet::from_iter(tables.iter().map(TablePolicies::key));
-    let pairs =
-        keys.iter().filter_map(|key| Some(format!("{} = {}", json!(key), json!(policies.get(key)?.hash))));
-    format!("policies = {{ {} }}\n", Vec::from_iter(pairs).join(", "))
+/// The shape's `policies`, in one line that is easy to delete.
+fn premises_key(premises: &BTreeSet<Premise>, policies: &Policies) -> Result<String> {
+    let mut all = Vec::new();
+    for premise in premises {
+        let now =
+            policies.get(&premise.key()).context("the policies changed during the import: run it again")?;
+        let hash = Some(now.hash.clone()).filter(|it| it != Premise::PLAIN);
+        let fields = json!(Premise { hash, ..premise.clone() });
+        let field = |key: &&str| Some(format!("{key} = {}", fields.get(key)?));
+        let fields =
+            ["check", "of", "columns", "search_path", "role", "owner_of", "hash"].iter().filter_map(field);
+        all.push(format!("{{ {} }}", Vec::from_iter(fields).join(", ")));
+    }
+    Ok(format!("policies = [{}]\n", all.join(", ")))
 }
 
 fn with_nulls(filter: &[Item]) -> Vec<Item> {

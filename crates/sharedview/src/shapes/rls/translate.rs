@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
-use sv_model::TableName;
+use sv_model::{Check, Premise, TableName};
 use sv_postgres::Describer;
 use sv_query::Lexeme;
 
@@ -28,17 +28,30 @@ struct Scope {
     depth: usize,
     /// Whose policies apply.
     role: String,
+    /// The `SECURITY DEFINER` function whose owner that role is, if it is not the session's.
+    owner_of: Option<Vec<String>>,
     /// Each `search_path` that may be in force.
     paths: Vec<SearchPath>,
     /// Whether Postgres looks up the names of tables and functions as that role.
     resolves_names: bool,
+    /// Those of the names that have no schema.
+    bare_names: Vec<String>,
     forbids_policies: bool,
-    /// The columns that the role may read, for each table of a subquery where those are not all.
-    readable: Vec<(String, Vec<String>)>,
+    /// The columns that the role may read, unless those are all, for each table of a subquery. They come with the place of
+    /// the premise that lists those which are read.
+    readable: Vec<(String, Option<Vec<String>>, usize)>,
     /// The name that each table had, and the one that it has in the filter. The innermost is last.
     tables: Vec<(String, Item)>,
     /// The parameters of the function that is being written out, as Postgres prints them, with their translated values.
     arguments: Vec<(String, Item)>,
+}
+
+impl Scope {
+    /// A premise about the role that acts here. An owner's name differs between databases, so its function stands for it.
+    fn premise(&self, check: Check, of: &[&str]) -> Premise {
+        let role = self.owner_of.is_none().then(|| self.role.clone());
+        Premise { role, owner_of: self.owner_of.clone(), ..Premise::new(check, of) }
+    }
 }
 
 pub struct Translator<'a> {
@@ -51,6 +64,10 @@ pub struct Translator<'a> {
     /// No two tables of the filter have one name, so nothing that is moved into a subquery can be captured there.
     aliases: BTreeSet<String>,
     expansions: usize,
+    /// The role of the session.
+    role: String,
+    /// All that the translation has learned from the database, and that could change who reads what.
+    premises: Vec<Premise>,
 }
 
 fn enclosed(items: &[Item]) -> Item {
@@ -96,11 +113,19 @@ impl<'a> Translator<'a> {
             changes_collation: None,
             aliases: BTreeSet::new(),
             expansions: 0,
+            role: String::new(),
+            premises: Vec::new(),
         }
     }
 
-    /// It is `None` if the role may read every row.
-    pub async fn filter(mut self, table: &TableName, alias: Item, role: &str) -> Result<Option<Vec<Item>>> {
+    /// Returns the filter, which is `None` if the role may read every row, and its premises.
+    pub async fn filter(
+        mut self,
+        table: &TableName,
+        alias: Item,
+        role: &str,
+    ) -> Result<(Option<Vec<Item>>, BTreeSet<Premise>)> {
+        self.role = role.into();
         // PostgREST puts the table's own schema first.
         let configured =
             catalog::search_paths(self.database, role).await?.into_iter().map(SearchPath::Configured);
@@ -110,6 +135,11 @@ impl<'a> Translator<'a> {
             ..Scope::default()
         };
         let rights = catalog::rights(self.database, table, role).await?;
+        let columns = rights.columns.as_ref().map(|it| parse(&it.join(" "))).transpose()?;
+        let columns = columns.map(|it| it.iter().filter_map(Item::name).map(String::from).collect());
+        self.premises.push(scope.premise(Check::Usage, &[&table.schema]));
+        self.premises
+            .push(Premise { columns, ..scope.premise(Check::Select, &[&table.schema, &table.name]) });
         let filter = self.policies((table, &rights), alias, &scope).await?;
         // A call gives all its parameters and its result one collation. Once it is written out, each has its own.
         if let Some(function) = &self.changes_collation {
@@ -120,15 +150,36 @@ impl<'a> Translator<'a> {
                 );
             }
         }
-        Ok(filter)
+        Ok((filter, self.premises.into_iter().collect()))
+    }
+
+    /// Notes what it takes for Postgres to find a table or a function here, if it looks that up by its name.
+    fn note_lookup(&mut self, object: &[&str], scope: &Scope) {
+        if !scope.resolves_names {
+            return;
+        }
+        self.premises.push(scope.premise(Check::Usage, &object[..1]));
+        if scope.bare_names.iter().any(|it| it == object[1]) {
+            let search_path = match &scope.paths[..] {
+                [SearchPath::Configured(path)] => Some(path.clone()),
+                _ => None,
+            };
+            self.premises.push(Premise {
+                role: Some(self.role.clone()),
+                search_path,
+                ..Premise::new(Check::Name, object)
+            });
+        }
     }
 
     async fn policies(
         &mut self,
         (table, rights): (&TableName, &Rights),
         alias: Item,
-        Scope { depth, role, paths, resolves_names, forbids_policies, .. }: &Scope,
+        outer @ Scope { depth, role, owner_of, paths, resolves_names, forbids_policies, .. }: &Scope,
     ) -> Result<Option<Vec<Item>>> {
+        self.note_lookup(&[&table.schema, &table.name], outer);
+        self.premises.push(outer.premise(Check::Policies, &[&table.schema, &table.name]));
         self.aliases.extend(alias.name().map(String::from));
         ensure!(rights.columns.as_ref().is_none_or(|it| !it.is_empty()), "{role} may not read {table}");
         ensure!(rights.may_use_schema || !resolves_names, "{role} may not use the schema of {table}");
@@ -142,6 +193,7 @@ impl<'a> Translator<'a> {
         let scope = Scope {
             depth: self.deeper(*depth)?,
             role: role.clone(),
+            owner_of: owner_of.clone(),
             paths: paths.clone(),
             tables: vec![(table.name.clone(), alias)],
             ..Scope::default()
@@ -241,13 +293,18 @@ impl<'a> Translator<'a> {
                 (1, scope.arguments[*number as usize - 1].1.clone())
             }
             [table, dot, _, ..] if dot.is(".") && !follows(":: collate .") => {
-                let readable = scope.readable.iter().rfind(|(name, _)| Some(&**name) == table.name());
-                ensure!(
-                    readable.is_none_or(|(_, columns)| columns.contains(&print(&items[2..3]))),
-                    "{} may not read {}",
-                    scope.role,
-                    print(&items[..3])
-                );
+                if let Some((_, readable, premise)) =
+                    scope.readable.iter().rfind(|(name, ..)| Some(&**name) == table.name())
+                {
+                    ensure!(
+                        readable.as_ref().is_none_or(|columns| columns.contains(&print(&items[2..3]))),
+                        "{} may not read {}",
+                        scope.role,
+                        print(&items[..3])
+                    );
+                    let read = self.premises[*premise].columns.get_or_insert_default();
+                    read.extend(items[2].name().map(String::from).filter(|it| !read.contains(it)));
+                }
                 let renamed = scope.tables.iter().rfind(|(name, _)| Some(&**name) == table.name());
                 (1, renamed.map_or(table, |(_, new)| new).clone())
             }
@@ -281,6 +338,9 @@ impl<'a> Translator<'a> {
             "{} may not use the schema {schema}",
             scope.role
         );
+        let signature = Vec::from_iter(function.signature.iter().map(String::as_str));
+        self.note_lookup(&signature, scope);
+        self.premises.push(scope.premise(Check::Function, &signature));
         let role = function.definer.as_ref().unwrap_or(&scope.role).clone();
         let paths = function.search_paths(&scope.paths).with_context(failed)?;
         let key = (function.id.clone(), paths.clone(), role.clone());
@@ -298,6 +358,12 @@ impl<'a> Translator<'a> {
         let mut inner = Scope {
             depth: self.deeper(scope.depth)?,
             role,
+            owner_of: function
+                .definer
+                .as_ref()
+                .map(|_| function.signature.clone())
+                .or(scope.owner_of.clone()),
+            bare_names: function.bare_names()?,
             paths,
             forbids_policies: scope.forbids_policies || function.forbids_policies(),
             resolves_names: function.tree.is_none(),
@@ -403,7 +469,9 @@ impl<'a> Translator<'a> {
                     let found = TableName { schema: schema_name.into(), name: table_name.into() };
                     let rights = catalog::rights(self.database, &found, &scope.role).await?;
                     policies.extend(Box::pin(self.policies((&found, &rights), new.clone(), scope)).await?);
-                    scope.readable.extend(rights.columns.map(|columns| (known_as.into(), columns)));
+                    scope.readable.push((known_as.into(), rights.columns, self.premises.len()));
+                    let select = scope.premise(Check::Select, &[schema_name, table_name]);
+                    self.premises.push(Premise { columns: Some(Vec::new()), ..select });
                     done.extend(
                         table[..3].iter().chain(Some(&new).filter(|it| it.name() != name.name())).cloned(),
                     );

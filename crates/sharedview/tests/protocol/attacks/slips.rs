@@ -122,26 +122,6 @@ async fn row_security_ends_a_shape_with_no_claim_and_disturbs_no_other() {
 }
 
 #[tokio::test]
-async fn a_shape_follows_names_that_a_migration_swaps_as_a_select_does() {
-    let shapes = "shapes.titles = { table = 'tasks', columns = 'id,title' }";
-    let (world, _file) =
-        world_with(shapes, "ALTER TABLE tasks ADD notes text DEFAULT 'private'", &["--jwt-secret", KEY])
-            .await;
-    world.sql("ALTER TABLE tasks RENAME title TO old_title; ALTER TABLE tasks RENAME notes TO title").await;
-    let me = user(&world, json!({}));
-    let answer = async || {
-        let page = me.get("/v1/shapes/titles?offset=-1").await;
-        ensure!(![409, 503].contains(&page.status));
-        Ok(page)
-    };
-    let page = eventually("an answer", PATIENCE, answer).await.unwrap();
-    let select = "SELECT title FROM tasks WHERE id = 1";
-    let row = world.postgres.connect().await.unwrap().query_one(select, &[]).await.unwrap();
-    assert_eq!(row.get::<_, &str>(0), "private");
-    assert_eq!(page.messages()[0]["value"], json!({ "id": "1", "title": "private" }));
-}
-
-#[tokio::test]
 async fn a_new_column_does_not_capture_a_name_in_a_named_shape_or_a_proxys() {
     let filter = "EXISTS (SELECT FROM shares WHERE shared_by = owner AND reader = $1)";
     let shapes =

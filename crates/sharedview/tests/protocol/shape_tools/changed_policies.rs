@@ -10,7 +10,7 @@ use crate::program::run;
 use crate::shape_changes::{change, file_of, refuses, rows, user, warns};
 use crate::shape_deploys::{drop_slots, first_rows, serves};
 
-const SCHEMA: &str = "CREATE ROLE authenticated;
+pub const SCHEMA: &str = "CREATE ROLE authenticated;
     CREATE FUNCTION lowest() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'SELECT 0';
     CREATE FUNCTION is_open(id int) RETURNS bool LANGUAGE sql STABLE SET search_path = public AS 'SELECT id > lowest()';
     CREATE TABLE mine (id int PRIMARY KEY, team int); CREATE TABLE teams (id int PRIMARY KEY);
@@ -20,34 +20,34 @@ const SCHEMA: &str = "CREATE ROLE authenticated;
     ALTER TABLE mine ENABLE ROW LEVEL SECURITY; ALTER TABLE kept ENABLE ROW LEVEL SECURITY;
     CREATE POLICY reading ON mine FOR SELECT USING (is_open(id) AND team IN (SELECT id FROM teams));
     CREATE POLICY reading ON kept USING (true)";
-const TIGHTENING: &str = "ALTER POLICY reading ON mine USING (id = 1)";
-const SECURING: &str = "ALTER TABLE teams ENABLE ROW LEVEL SECURITY";
+pub const TIGHTENING: &str = "ALTER POLICY reading ON mine USING (id = 1)";
+pub const SECURING: &str = "ALTER TABLE teams ENABLE ROW LEVEL SECURITY";
 
-fn redefine(lowest: u32) -> String {
+pub fn redefine(lowest: u32) -> String {
     format!(
         "CREATE OR REPLACE FUNCTION lowest() RETURNS int LANGUAGE sql STABLE SET search_path = public AS 'SELECT {lowest}'"
     )
 }
 
-fn import(postgres: &Postgres) -> String {
+pub fn import(postgres: &Postgres) -> String {
     let (_, said) = run(&["shapes", "import-rls", "--any-token", "--database-url", &postgres.url()]);
     said.split_once("Wrote shapes").expect(&said).0.into()
 }
 
-async fn database() -> Result<Postgres> {
+pub async fn database() -> Result<Postgres> {
     let postgres = Postgres::start().await?;
     postgres.execute(SCHEMA).await?;
     Ok(postgres)
 }
 
-async fn serve(postgres: &Postgres, shapes: &str) -> Result<(NamedTempFile, Engine)> {
+pub async fn serve(postgres: &Postgres, shapes: &str) -> Result<(NamedTempFile, Engine)> {
     let (file, flags) = file_of(shapes)?;
     let engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
     assert_eq!(first_rows(&engine).await?, [1, 2]);
     Ok((file, engine))
 }
 
-async fn comes_to_refuse(engine: &Engine, shapes: &str) -> Result<()> {
+pub async fn comes_to_refuse(engine: &Engine, shapes: &str) -> Result<()> {
     warns(engine, "that they were imported from have changed").await?;
     refuses(engine, shapes).await
 }
@@ -131,16 +131,16 @@ async fn no_first_sync_follows_a_tables_new_row_level_security_or_its_taking_ano
 }
 
 #[tokio::test]
-async fn a_shape_with_no_hashes_is_refused_once_a_synced_table_gains_row_level_security() -> Result<()> {
+async fn a_shape_with_no_record_of_its_policies_is_refused_until_it_is_taken_over() -> Result<()> {
     let postgres = database().await?;
-    let shapes =
-        Vec::from_iter(import(&postgres).lines().filter(|it| !it.starts_with("policies = "))).join("\n");
-    let (_file, mut engine) = serve(&postgres, &shapes).await?;
-    postgres.execute(SECURING).await?;
-    let (client, kept) = (postgres.connect().await?, "SELECT FROM sharedview.facts WHERE message ~ 'teams'");
-    eventually("the first hash", PATIENCE, async || Ok(client.query_one(kept, &[]).await?)).await?;
-    engine.restart().await?;
-    comes_to_refuse(&engine, "mine").await
+    let shapes = import(&postgres);
+    let (kept, mine) = shapes.split_at(shapes.rfind("# Policies").unwrap());
+    let mine = Vec::from_iter(mine.lines().filter(|it| !it.starts_with("policies = "))).join("\r\n");
+    let (file, flags) = file_of(&format!("{kept}{mine}"))?;
+    let engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    comes_to_refuse(&engine, "mine").await?;
+    change(&engine, &file, &format!("{kept}{}", mine.replace("# Policies", "# By hand")))?;
+    serves(&engine, &[1, 2]).await
 }
 
 /// The engine's role may make no event triggers.
@@ -156,7 +156,7 @@ async fn serve_without_triggers(postgres: &Postgres) -> Result<(NamedTempFile, E
 }
 
 /// Commits the change with a write, and requires an open stream to end without that.
-async fn ends_stream(postgres: &Postgres, engine: &Engine, change: &str) -> Result<()> {
+pub async fn ends_stream(postgres: &Postgres, engine: &Engine, change: &str) -> Result<()> {
     let first = eventually("rows", PATIENCE, async || {
         let page = user(engine).get("/v1/shapes/mine?offset=-1").await;
         ensure!(page.status == 200);
@@ -201,10 +201,11 @@ async fn without_event_triggers_no_first_sync_follows_a_change_of_policy() -> Re
 async fn forcing_row_level_security_ends_streams_at_its_commit() -> Result<()> {
     for polls in [false, true] {
         let postgres = database().await?;
+        postgres.execute(&format!("{SECURING}; ALTER TABLE teams OWNER TO authenticated")).await?;
         let (_file, flags) = file_of(&import(&postgres))?;
         let flags = if polls { flags.switch("--poll-catalog") } else { flags };
         let engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
-        ends_stream(&postgres, &engine, "ALTER TABLE mine FORCE ROW LEVEL SECURITY").await?;
+        ends_stream(&postgres, &engine, "ALTER TABLE teams FORCE ROW LEVEL SECURITY").await?;
     }
     Ok(())
 }
@@ -219,22 +220,61 @@ async fn a_policy_that_cannot_be_printed_stops_no_other_shape() -> Result<()> {
     comes_to_refuse(&engine, "mine").await
 }
 
+/// What the last release's `import-rls` wrote for [`SCHEMA`].
+const EARLIER_IMPORT: &str = r#"# Policies: reading
+[shapes.kept]
+table = "kept"
+public = true
+policies = { "public.kept" = "37353c1ed8251d0c" }
+
+# Policies: reading
+[shapes.mine]
+table = "mine"
+where = "(mine.id > 0) AND (mine.team IN (SELECT teams.id FROM public.teams))"
+public = true
+policies = { "public.mine" = "e88dfdecf98e96b6" }
+"#;
+
+#[tokio::test]
+async fn a_file_of_the_last_release_is_served_until_its_policies_or_grants_change() -> Result<()> {
+    let postgres = database().await?;
+    let (_file, engine) = serve(&postgres, EARLIER_IMPORT).await?;
+    warns(&engine, "imported by an earlier release").await?;
+    for (tightening, undoing) in [
+        (SECURING, "ALTER TABLE teams DISABLE ROW LEVEL SECURITY"),
+        (&redefine(1), &redefine(0)),
+        ("REVOKE SELECT ON teams FROM authenticated", "GRANT SELECT ON teams TO authenticated"),
+        ("REVOKE EXECUTE ON FUNCTION lowest FROM PUBLIC", "GRANT EXECUTE ON FUNCTION lowest TO PUBLIC"),
+    ] {
+        ends_stream(&postgres, &engine, tightening).await?;
+        postgres.execute(undoing).await?;
+        serves(&engine, &[1, 2]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_revoke_before_the_upgrade_reaches_a_file_of_the_last_release_that_names_its_role() -> Result<()> {
+    let postgres = database().await?;
+    let shapes = format!("{EARLIER_IMPORT}require = {{ role = 'authenticated' }}");
+    assert!(with_file(&postgres, &shapes, &["shapes", "check"]).0);
+    postgres.execute("REVOKE SELECT ON mine FROM authenticated").await?;
+    let (_file, flags) = file_of(&shapes)?;
+    comes_to_refuse(&Engine::start_with(flags.flag("--database-url", postgres.url())).await?, "mine").await
+}
+
 #[tokio::test]
 async fn a_change_while_the_engine_is_down_is_noticed_before_any_row_is_served() -> Result<()> {
-    for has_hashes in [true, false] {
+    let revoking = "REVOKE SELECT ON teams FROM authenticated";
+    for (is_earlier, tightening) in
+        [(false, TIGHTENING), (false, revoking), (true, TIGHTENING), (true, revoking)]
+    {
         let postgres = database().await?;
-        let shapes = import(&postgres);
-        let lines = shapes.lines().filter(|line| has_hashes || !line.starts_with("policies = "));
-        let (_file, mut engine) = serve(&postgres, &Vec::from_iter(lines).join("\r\n")).await?;
-        if !has_hashes {
-            warns(&engine, "imported by an earlier release").await?;
-        }
-        let (client, kept) =
-            (postgres.connect().await?, "SELECT FROM sharedview.facts WHERE history = 'policies'");
-        eventually("the first hash", PATIENCE, async || Ok(client.query_one(kept, &[]).await?)).await?;
+        let shapes = if is_earlier { EARLIER_IMPORT.into() } else { import(&postgres) };
+        let (_file, mut engine) = serve(&postgres, &shapes.replace('\n', "\r\n")).await?;
         for keeps_log in [true, false] {
             engine.stop().await?;
-            postgres.execute(TIGHTENING).await?;
+            postgres.execute(tightening).await?;
             if !keeps_log {
                 engine.wipe()?;
                 drop_slots(&postgres).await?;
