@@ -30,3 +30,12 @@ A node that restarts with a file that has been replaced stays healthy, as before
 A single process keeps its rule. The file that its operator last gave it is the only instruction there is, and a restart with an earlier one is the documented rollback. A file that adds a `pool` is the first of that pool, so a node can still go back from it to a file that other nodes may have.
 
 The test is `a_changed_file_in_a_cluster_must_raise_its_revision`, in the same file. The clusters' other tests, and the fault campaign, now give their changed files revisions.
+
+## Two cases that were left
+
+A model's review of the known issues at `abec9e5b` named them, and both showed on the real programs. They have no script.
+
+- **A single process with no revision and no directory** served an earlier, looser file again. Its first file was not logged, so nothing knew that it had been replaced. It is logged now, and such a process's new file replaces those with the same revision that share a shape's name. A start with one of those refuses the differing shapes until `SIGHUP`. The cost is that a rollback there takes that signal, or an edit.
+- **A pool that came after the first revision** stopped no late deploy, as [that entry](first-file-returns-after-one-with-a-pool.md) says, since nodes that are running must not be stopped by another's pool. But a node that *starts* with no directory and no pool is a different case. It now refuses the shapes that differ in a pool which was there before it, and has a higher revision. If that pool is really for other nodes, this file needs a pool too, as the manual already asks.
+
+A single process that keeps its directory and has no revision still goes back at a restart. That is the documented rollback, and nothing tells it from a late deploy. The tests are `a_single_process_with_no_revision_and_no_directory_goes_back_only_at_a_signal` and `a_late_deploy_does_not_bring_back_the_revision_before_the_pool`.

@@ -94,6 +94,14 @@ impl ShapesVersion {
         self.revision > other.revision && self.may_be_for_nodes_of(other)
     }
 
+    /// Whether this may be a later version of the other that has brought a pool. Nodes that were running with the other
+    /// meanwhile show that it is still wanted, but one that starts with it and with no directory may be late.
+    pub fn may_have_pooled(&self, other: &ShapesVersion) -> bool {
+        (self.pool.is_some() && other.pool.is_none() && self.revision > other.revision)
+            && !(self.is_hearsay || self.is_related_to(other) || self.may_replace(other))
+            && self.shares_a_shape_with(other)
+    }
+
     /// Whether the other may be a change of this file that has not raised its revision. In a cluster, a file gives way to
     /// any such rival in the log until it is logged itself, and then to those that were logged later.
     pub fn rivals(&self, other: &ShapesVersion) -> bool {

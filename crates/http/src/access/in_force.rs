@@ -113,6 +113,8 @@ struct State {
     recalled: Option<Arc<ShapesVersion>>,
     /// That version, if it is another database's but may still be meant.
     hearsay: Option<Arc<ShapesVersion>>,
+    /// The pools that there were when the node started, if it had no data directory to show that its file is still wanted.
+    earlier_pools: Option<BTreeSet<String>>,
     catalog: Arc<Catalog>,
     view_bytes: usize,
     /// Whether the node is one of a cluster, where a file also has [rivals](ShapesVersion::rivals).
@@ -126,6 +128,7 @@ struct State {
 pub struct Withheld {
     pub by_own_file: BTreeSet<String>,
     pub by_higher_revision: BTreeSet<String>,
+    pub by_later_pool: BTreeSet<String>,
     pub by_hearsay: BTreeSet<String>,
     pub by_rival: BTreeSet<String>,
     pub by_policies: BTreeSet<String>,
@@ -134,8 +137,8 @@ pub struct Withheld {
 }
 
 impl Withheld {
-    fn contested(&self) -> [&BTreeSet<String>; 4] {
-        [&self.by_own_file, &self.by_higher_revision, &self.by_hearsay, &self.by_rival]
+    fn contested(&self) -> [&BTreeSet<String>; 5] {
+        [&self.by_own_file, &self.by_higher_revision, &self.by_later_pool, &self.by_hearsay, &self.by_rival]
     }
 
     fn is_any_contested(&self) -> bool {
@@ -171,11 +174,21 @@ impl State {
     fn possible_successors(&self) -> impl Iterator<Item = &Arc<ShapesVersion>> {
         let current = &self.current.version;
         let all = self.catalog.named_shapes.iter().chain(&self.hearsay);
-        all.filter(|it| it.may_replace(current) || self.is_in_cluster && it.rivals(current))
+        let came_first = |it: &ShapesVersion| {
+            self.earlier_pools.iter().zip(&it.pool).any(|(all, pool)| all.contains(pool))
+        };
+        all.filter(move |it| {
+            it.may_replace(current)
+                || self.is_in_cluster && it.rivals(current)
+                || it.may_have_pooled(current) && came_first(it)
+        })
     }
 
     fn decide(&mut self) {
         let (catalog, current) = (self.catalog.clone(), self.current.version.clone());
+        if let (Some(pools), Some(_)) = (&mut self.earlier_pools, &self.own) {
+            pools.extend(catalog.named_shapes.iter().filter_map(|it| it.pool.clone()));
+        }
         // A node that starts with the file of other nodes joins them, and does not bring its former fellows along.
         let joined = self.own.as_ref().and_then(|own| catalog.shapes_for(&own.version));
         if let Some(later) =
@@ -206,6 +219,7 @@ impl State {
             let names = match higher.is_hearsay {
                 true => &mut withheld.by_hearsay,
                 false if higher.revision == self.current.version.revision => &mut withheld.by_rival,
+                false if higher.may_have_pooled(&self.current.version) => &mut withheld.by_later_pool,
                 false => &mut withheld.by_higher_revision,
             };
             let higher = LoadedShapes::stored(higher, &self.current);
@@ -234,6 +248,7 @@ impl ShapesInForce {
     /// A node starts with its `own` file, and with the version that was in force when it last ran, if it knows that.
     pub fn new(own: Arc<LoadedShapes>, earlier: Option<LoadedShapes>, view_bytes: usize) -> ShapesInForce {
         let recalled = earlier.as_ref().map(|it| it.version.clone()).filter(|it| it.number > 0);
+        let earlier_pools = earlier.is_none().then(BTreeSet::new);
         let (current, own) = (earlier.map_or(own.clone(), Arc::new), Some(own));
         let (unreadable, caught_up, hearsay, catalog, limits, withheld) = Default::default();
         let mut state = State {
@@ -243,6 +258,7 @@ impl ShapesInForce {
             caught_up,
             recalled,
             hearsay,
+            earlier_pools,
             catalog,
             view_bytes,
             is_in_cluster: false,

@@ -256,12 +256,19 @@ impl Keeper {
         let Report { start, file, refused, .. } = &*self.report.lock();
         let start = start.clone().unwrap_or(Err(UNCHECKED.into()));
         start.map_err(|reason| self.not_in_force(&reason))?;
-        let Withheld { by_own_file, by_higher_revision, by_hearsay, by_rival, by_policies, by_names } =
-            self.in_force.withheld();
+        let Withheld {
+            by_own_file,
+            by_higher_revision,
+            by_later_pool,
+            by_hearsay,
+            by_rival,
+            by_policies,
+            by_names,
+        } = self.in_force.withheld();
         let withheld = [
             (by_own_file, "they differ between the file in force and the one with which this node started"),
             (
-                by_higher_revision,
+                &by_higher_revision | &by_later_pool,
                 "they differ in a file with a higher `revision`. Bring this node's file up to date, or give it a \
                 `pool` if that file is for other nodes",
             ),
@@ -427,7 +434,8 @@ impl Keeper {
             }
             start = if self.in_force.is_own_file_open() { start } else { Ok(()) };
             // At the next start, a file that was refused must still look new, and one that is in doubt must still be so.
-            let is_settled = start.is_ok() && self.in_force.withheld().by_hearsay.is_empty();
+            let Withheld { by_hearsay, by_later_pool, .. } = self.in_force.withheld();
+            let is_settled = start.is_ok() && by_hearsay.is_empty() && by_later_pool.is_empty();
             let record = Some(Record { own, in_force: shapes.version.clone() });
             if is_settled && saved != record && save(&self.data_dir.join(RECORD), &record).is_ok() {
                 saved = record;
@@ -500,6 +508,14 @@ impl Keeper {
                 ingest.change_shapes(hearsay).await?;
             }
             let mut version = new.replacing(&old, given.number);
+            // A single process has no fellows, so its new file replaces those that it had with other directories.
+            if !self.is_in_cluster {
+                catalog
+                    .named_shapes
+                    .iter()
+                    .filter(|it| it.rivals(&old.version) && old.version.number == 0)
+                    .for_each(|it| version.note_replaced(it));
+            }
             let is_request = occasion == Occasion::Request;
             // A node that has come back from the hearsay's own file says that it is no longer meant.
             let is_taken_back = |it: &ShapesVersion| {

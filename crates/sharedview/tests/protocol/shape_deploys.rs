@@ -358,6 +358,41 @@ async fn a_first_file_does_not_come_back_after_one_that_brought_a_pool() -> Resu
 }
 
 #[tokio::test]
+async fn a_late_deploy_does_not_bring_back_the_revision_before_the_pool() -> Result<()> {
+    let (_postgres, cluster) = cluster().await?;
+    let first = revised(1, LOOSE);
+    let (_file, running) = container(&cluster, &first).await?;
+    let (_file, new) = container(&cluster, &format!("pool = 'app'\nrevision = 2{}", tight())).await?;
+    let (file, mut late) = container(&cluster, &first).await?;
+    for _ in 0..2 {
+        refuses(&late, "added, mine, retired").await?;
+        late.restart().await?;
+    }
+    assert_eq!((first_rows(&running).await?, first_rows(&new).await?), (vec![1, 2], vec![1]));
+    change(&late, &file, &format!("pool = 'staff'\n{}", revised(2, LOOSE)))?;
+    serves(&late, &[1, 2]).await
+}
+
+#[tokio::test]
+async fn a_single_process_with_no_revision_and_no_directory_goes_back_only_at_a_signal() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    postgres.execute(TASKS).await?;
+    let (file, flags) = file_of(LOOSE)?;
+    let mut engine = Engine::start_with(flags.flag("--database-url", postgres.url())).await?;
+    for shapes in [&tight(), LOOSE] {
+        engine.wipe()?;
+        fs::write(&file, shapes)?;
+        engine.restart().await?;
+        if shapes != LOOSE {
+            assert_eq!(first_rows(&engine).await?, [1]);
+        }
+    }
+    refuses(&engine, "added, mine, retired").await?;
+    change(&engine, &file, LOOSE)?;
+    serves(&engine, &[1, 2]).await
+}
+
+#[tokio::test]
 async fn a_changed_file_in_a_cluster_must_raise_its_revision() -> Result<()> {
     for heading in ["", "revision = 1", "pool = 'app'"] {
         let (_postgres, cluster) = cluster().await?;
