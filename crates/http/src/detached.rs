@@ -1,6 +1,8 @@
 //! Work that must go on while its caller is not polled. Most of it never has to wait, and then needs no task.
 
-use futures::FutureExt;
+use std::future::ready;
+
+use futures::{FutureExt, TryFutureExt};
 use sv_serve::Refusal;
 use sv_serve::ledger::carried;
 use tokio::task::JoinHandle;
@@ -28,11 +30,11 @@ impl<T> Detached<T> {
         }
     }
 
-    /// The work ends if this is dropped after it has been polled.
-    pub async fn unless_dropped(self) -> Result<T, Refusal> {
+    /// The work ends if this is dropped.
+    pub fn unless_dropped(self) -> impl Future<Output = Result<T, Refusal>> {
         match self {
-            Detached::Done(outcome) => Ok(outcome),
-            Detached::Running(task) => AbortOnDropHandle::new(task).await.map_err(|_| SHUTTING_DOWN),
+            Detached::Done(outcome) => ready(Ok(outcome)).left_future(),
+            Detached::Running(task) => AbortOnDropHandle::new(task).map_err(|_| SHUTTING_DOWN).right_future(),
         }
     }
 }

@@ -275,6 +275,13 @@ impl Ticket {
         }
     }
 
+    /// The same for work that never waits, with a ticket from [`Arrivals::enter`].
+    pub fn finish<T>(self, work: impl FnOnce() -> T) -> T {
+        let (began, outcome) = (Instant::now(), work());
+        self.arrivals.0.state.lock().charge(self.need, began.elapsed(), self.steps);
+        outcome
+    }
+
     fn poll_step(&mut self, context: &mut Context<'_>) -> Poll<()> {
         if self.is_paid {
             return Poll::Ready(());

@@ -13,7 +13,7 @@ use sv_query::{
     CollationChoice, Collations, Digest, HOW_TO_PAGE, KeyChoice, Params, Plan, Query, QueryError, Recipe,
     Shape,
 };
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::front::PATIENCE;
@@ -413,19 +413,14 @@ impl Planner {
             }
             return Ok(work());
         }
-        // A channel does not poll this future while its client is not reading. So a task waits for the turn, and is
-        // aborted with this future. The work cannot be aborted, so it keeps the turn until it is done.
-        let (turns, mut task) = (self.node.long_filters.clone(), JoinSet::new());
-        task.spawn(async move {
-            let turn = timeout(PATIENCE, turns.acquire_owned()).await;
-            let turn = turn.map_err(|_| Refusal::unavailable("too many long filters are being planned"))?;
-            let work = spawn_blocking(move || {
-                let _turn = turn;
-                work()
-            });
-            work.await.map_err(|_| SHUTTING_DOWN)
+        let turn = timeout(PATIENCE, self.node.long_filters.clone().acquire_owned()).await;
+        let turn = turn.map_err(|_| Refusal::unavailable("too many long filters are being planned"))?;
+        // The work cannot be aborted, so it keeps the turn until it is done.
+        let work = spawn_blocking(move || {
+            let _turn = turn;
+            work()
         });
-        task.join_next().await.expect("it has a task").unwrap_or(Err(SHUTTING_DOWN))
+        work.await.map_err(|_| SHUTTING_DOWN)
     }
 
     /// A 400 stops a client for good, so it must not come from a migration that is still on its way here.

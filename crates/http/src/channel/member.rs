@@ -17,7 +17,6 @@ use crate::access::holder::Holder;
 use crate::access::newcomers::Asking;
 use crate::access::warrant::{Grant, Warrant};
 use crate::admission::{Admission, confirm, with_payer};
-use crate::detached::detach;
 use crate::stream::offset::Offset;
 use crate::transport::problem::Problem;
 use crate::transport::request_log;
@@ -148,31 +147,18 @@ impl ChannelShape for Member {
                 None => Position::default(),
             };
             if let Some(page) = first_page {
-                let open = || {
-                    let (admission, page, kept, grant) =
-                        (admission.clone(), page.clone(), kept.clone(), grant.clone());
-                    async move {
-                        let asking =
-                            admission.await_source_first(holder.as_ref(), Asking::since(page.asked)).await?;
-                        // Reading takes turns and memory that others wait for, and a channel is not polled while its client does not read.
-                        let reading = detach(async move {
-                            let shape = kept.shape();
-                            let asked = Asked::kept_as(&admission.serve, &shape, kept);
-                            let read = || {
-                                page.read(
-                                    &admission,
-                                    (&asked, &client, asking),
-                                    (holder.as_ref(), grant.as_deref()),
-                                )
-                            };
-                            let began = Instant::now();
-                            let admitted =
-                                open_in_turn(&admission.serve, || admission.serve.replanning(read)).await;
-                            request_log::answered(&shape, began.elapsed());
-                            admitted
-                        });
-                        reading.unless_dropped().await?
-                    }
+                let open = || async {
+                    let asking =
+                        admission.await_source_first(holder.as_ref(), Asking::since(page.asked)).await?;
+                    let shape = kept.shape();
+                    let asked = Asked::kept_as(&admission.serve, &shape, kept.clone());
+                    let read = || {
+                        page.read(&admission, (&asked, &client, asking), (holder.as_ref(), grant.as_deref()))
+                    };
+                    let began = Instant::now();
+                    let admitted = open_in_turn(&admission.serve, || admission.serve.replanning(read)).await;
+                    request_log::answered(&shape, began.elapsed());
+                    admitted
                 };
                 // A client that was refused would ask again over HTTP, all through the outage.
                 let opening =

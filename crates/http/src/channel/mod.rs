@@ -7,6 +7,7 @@
 //! On a worker, the serve role's [`Channel`](sv_serve::Channel) decides what may be sent. There `session` admits each
 //! `member`, and its `output` writes the answers in the transport's `encoding`.
 
+mod checks;
 mod encoding;
 mod first_page;
 pub mod frames;

@@ -135,14 +135,14 @@ impl Output {
         channel: &mut Channel<Member>,
         changes: &[Changes],
         checkpoint: Option<Checkpoint>,
-    ) {
+    ) -> Result<(), Refusal> {
         self.introduce(channel, changes, checkpoint.as_ref());
         for changes in changes {
             let (mut rest, mut must_give_way) = (changes.events(), false);
             while must_give_way || !rest.is_empty() {
                 if must_give_way || self.bytes >= PIECE_BYTES {
-                    Box::pin(self.flush()).await;
-                    channel.give_way().await;
+                    Box::pin(channel.during(self.flush())).await?;
+                    Box::pin(channel.give_way()).await?;
                 }
                 let Some(member) = channel.shape_mut(changes.id) else { break };
                 let has_joined = changes.has_joined || member.has_joined;
@@ -150,6 +150,7 @@ impl Output {
             }
         }
         checkpoint.into_iter().for_each(|checkpoint| self.send_checkpoint(channel, checkpoint));
+        Ok(())
     }
 
     /// Does what must come before a new shape's first changes, or before its first checkpoint.

@@ -2,6 +2,8 @@
 
 use std::pin::pin;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use sv_serve::{Need, Serve, Ticket};
 use tokio::time::timeout;
 
@@ -37,11 +39,15 @@ pub async fn open_in_turn<T, F>(serve: &Serve, open: impl Fn() -> F) -> Result<T
 where
     F: Future<Output = Result<T, Problem>>,
 {
-    loop {
-        let mut ticket = serve.arrivals().enter(Need::Opening, 1).await;
-        match ticket.run(pin!(open())).await {
-            Err(problem) if problem == NO_MEMORY.into() => {}
-            outcome => return outcome,
+    let opening = async {
+        loop {
+            let mut ticket = serve.arrivals().enter(Need::Opening, 1).await;
+            match ticket.run(pin!(open())).await {
+                Err(problem) if problem == NO_MEMORY.into() => {}
+                outcome => return outcome,
+            }
         }
-    }
+    };
+    // Each poll takes a step of the queue. This has a waker of its own, so the channel's other news does not poll it.
+    FuturesUnordered::from_iter([opening]).next().await.expect("it has one")
 }

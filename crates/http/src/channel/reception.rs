@@ -4,28 +4,33 @@
 //! involves no worker until a shape has been authorised. From then on a worker's [`Session`](super::session::Session)
 //! makes the frames of those shapes.
 //!
+//! Its loop awaits only in one `select!`, so changes and heartbeats go on while a token is checked or a node is awaited.
+//! It reads no further frame meanwhile.
+//!
 //! It has no socket and draws no random number, so the simulation runs it too.
 
-use std::collections::HashMap;
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use async_stream::stream;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
-use hyper::StatusCode;
+use futures::{FutureExt, Stream, StreamExt};
 use sv_limits::{Charge, Class};
 use sv_model::Witness;
-use sv_serve::{Need, ShapeId};
+use sv_serve::{Need, Refusal, Ticket};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
-use super::frames::{ClientFrame, Close, NodeFrame, ShapeEntry};
-use super::record::Record;
-use crate::access::gate::{Gate, NAMED_SHAPES};
+use super::checks::{Checks, Request, Verdict};
+use super::frames::{ClientFrame, Close, NodeFrame};
+use super::record::{Found, Record, Search};
+use crate::access::gate::Gate;
+use crate::detached::Detached;
 use crate::link::conversation::Heard;
 use crate::link::orders::Encoding;
 use crate::transport::callers::Caller;
@@ -80,6 +85,17 @@ pub struct Reception {
     deadline: Option<Instant>,
     /// Its own frames for the next write.
     outbox: Vec<NodeFrame>,
+    /// What the client's last frame is waiting for.
+    frame: Option<FrameWait>,
+    search: Option<Search>,
+}
+
+type FrameWait = BoxFuture<'static, Result<Box<Step>, Refusal>>;
+
+/// What a client's frame has waited for.
+enum Step {
+    Turn(Ticket, Incoming),
+    Verdict(Box<Verdict>),
 }
 
 impl Reception {
@@ -106,6 +122,8 @@ impl Reception {
             forgiven_at: Instant::now(),
             deadline: Some(Instant::now() + gate.config.request_timeout),
             outbox: vec![NodeFrame::opened(gate.config.channel_heartbeat)],
+            frame: None,
+            search: None,
         }))
     }
 
@@ -121,12 +139,44 @@ impl Reception {
         &self.caller
     }
 
+    /// Carries out a frame that comes before the channel [runs](Reception::run).
     pub async fn receive(&mut self, incoming: Incoming) -> Result<(), Close> {
+        self.begin(incoming)?;
+        while let Some(step) = self.frame.take() {
+            self.take_step(*step.await?)?;
+        }
+        Ok(())
+    }
+
+    /// A channel's first frames wait in the node's queue, since anyone can send them.
+    fn begin_in_turn(&mut self, incoming: Incoming) -> Result<(), Close> {
+        if self.is_open || !self.record.is_empty() {
+            return self.begin(incoming);
+        }
+        let arrivals = self.gate.arrivals.clone();
+        let turn = async move { Ok(Box::new(Step::Turn(arrivals.enter(Need::Resume, 1).await, incoming))) };
+        self.frame = Some(Box::pin(turn));
+        Ok(())
+    }
+
+    fn take_step(&mut self, step: Step) -> Result<(), Close> {
+        match step {
+            Step::Turn(ticket, incoming) => ticket.finish(|| self.begin(incoming)),
+            Step::Verdict(verdict) => {
+                self.record.review();
+                let rest = self.take_verdict(*verdict);
+                self.check(rest)
+            }
+        }
+    }
+
+    /// Carries out as much of a frame as needs no wait.
+    fn begin(&mut self, incoming: Incoming) -> Result<(), Close> {
         self.count_frame()?;
         match incoming {
             Incoming::Frame(text) => {
                 let frame = self.parse(text)?;
-                self.carry_out(frame).await?;
+                self.carry_out(frame)?;
             }
             Incoming::Ping(payload) => self.outbox.push(NodeFrame::Pong(payload)),
             Incoming::Other => {}
@@ -157,8 +207,8 @@ impl Reception {
         Ok(())
     }
 
-    async fn carry_out(&mut self, frame: ClientFrame) -> Result<(), Close> {
-        match (frame, self.is_open) {
+    fn carry_out(&mut self, frame: ClientFrame) -> Result<(), Close> {
+        let checks = match (frame, self.is_open) {
             (
                 ClientFrame::Open {
                     client,
@@ -178,80 +228,100 @@ impl Reception {
                 }
                 self.refetches_windows = refetch_windows;
                 self.record.set_cursor(cursor.as_deref(), cursor_handle.as_deref());
-                (self.token, self.is_open) = (token.map(Box::from), !more);
-                self.add(shapes, (cursor.as_deref(), cursor_check.and_then(Witness::from_number))).await?;
-                // A caller who has shown no credentials may not send any more, so it is told why now.
-                let is_anonymous = self.caller.is_anonymous() || self.stranger.is_some();
-                self.is_open |= self.record.is_empty() && is_anonymous;
+                self.token = token.map(Box::from);
+                let cursor_check = cursor_check.and_then(Witness::from_number);
+                let (added, token) = (shapes.into_iter(), self.token.clone());
+                Checks { added, token, cursor, cursor_check, has_more: Some(more), ..Checks::default() }
             }
             (_, false) => return Err(Close::malformed("the first frame must be `open`")),
             (ClientFrame::Open { .. }, true) => return Err(Close::malformed("the channel is open already")),
-            (ClientFrame::Add(entry), true) => self.add(vec![entry], (None, None)).await?,
+            (ClientFrame::Add(entry), true) => {
+                Checks { added: vec![entry].into_iter(), token: self.token.clone(), ..Checks::default() }
+            }
             (ClientFrame::Remove { id }, true) => {
                 self.record.remove(id);
                 self.memory.record(self.record.len() * SHAPE_BYTES);
+                return Ok(());
             }
-            (ClientFrame::Token { token, ids }, true) => self.renew(&token, ids).await?,
+            (ClientFrame::Token { token, ids }, true) => {
+                let ids = ids.unwrap_or_else(|| {
+                    self.token = Some(token.as_str().into());
+                    self.record.named_shapes()
+                });
+                Checks { renewed: ids.into_iter(), token: Some(token.into()), ..Checks::default() }
+            }
+        };
+        let refusal_bytes = self.outbox.iter().map(NodeFrame::bytes).sum();
+        self.check(Box::new(Checks { refusal_bytes, ..checks }))
+    }
+
+    /// Authorises a frame's shapes, until one has to wait.
+    fn check(&mut self, mut checks: Box<Checks>) -> Result<(), Close> {
+        while let Some(request) = self.next_request(&mut checks)? {
+            match checks.authorize(request, (self.gate.clone(), self.caller.clone())) {
+                Detached::Done(verdict) => checks = self.take_verdict(*verdict),
+                waiting => {
+                    let step = waiting.unless_dropped().map(|it| Ok(Box::new(Step::Verdict(it?))));
+                    self.frame = Some(Box::pin(step));
+                    return Ok(());
+                }
+            }
+        }
+        if let Some(has_more) = checks.has_more {
+            // A caller who has shown no credentials may not send any more, so it is told why now.
+            let is_anonymous = self.caller.is_anonymous() || self.stranger.is_some();
+            self.is_open = !has_more || self.record.is_empty() && is_anonymous;
         }
         Ok(())
     }
 
-    async fn add(
-        &mut self,
-        entries: Vec<ShapeEntry>,
-        cursor: (Option<&str>, Option<Witness>),
-    ) -> Result<(), Close> {
-        let (default_token, mut tokens) = (self.token.clone(), BadTokens::default());
-        for entry in &entries {
+    fn next_request(&mut self, checks: &mut Checks) -> Result<Option<Request>, Close> {
+        for id in &mut checks.renewed {
             self.count_frame()?;
-            if self.record.has(entry.id) {
-                return Err(Close::malformed("two shapes have the same id"));
-            } else if self.record.len() == MAX_SHAPES {
-                return Err(Close::TooMany("a channel may have at most 1,000 shapes"));
-            } else if self.record.is_empty()
-                && self.outbox.iter().map(NodeFrame::bytes).sum::<usize>() > MAX_REFUSAL_BYTES
-            {
-                return Err(Close::TooMany("too many shapes in a row were refused"));
+            if let Some(url) = self.record.give_up_permit(id) {
+                return Ok(Some(Request::Renew(id, url)));
             }
-            let (url, token) = (entry.url.as_deref(), entry.token.as_deref().or(default_token.as_deref()));
-            let needs_token = url.is_none_or(|url| url.starts_with(NAMED_SHAPES));
-            let authorized = self.gate.authorize_for_channel(url, token, &self.caller);
-            let authorized = tokens.unless_refused(token.filter(|_| needs_token), authorized).await;
-            let authorized = authorized
-                .and_then(|it| Ok(self.memory.resize((self.record.len() + 1) * SHAPE_BYTES).map(|()| it)?));
-            match authorized.and_then(|it| Ok((it, entry.start(cursor, self.refetches_windows)?))) {
-                Ok((authorized, start)) => self.record.add(entry.id, url, authorized, start),
-                Err(problem) => {
-                    request_log::refused(Subject::Url(url.unwrap_or_default()), &problem);
-                    let frame = NodeFrame::ended(entry.id, problem);
-                    self.caller.charge(frame.bytes());
-                    self.outbox.push(frame);
-                }
-            }
-            self.stranger.take_if(|_| !self.record.is_empty());
         }
-        Ok(())
+        let Some(entry) = checks.added.next() else { return Ok(None) };
+        self.count_frame()?;
+        if self.record.has(entry.id) {
+            Err(Close::malformed("two shapes have the same id"))
+        } else if self.record.len() == MAX_SHAPES {
+            Err(Close::TooMany("a channel may have at most 1,000 shapes"))
+        } else if self.record.is_empty() && checks.refusal_bytes > MAX_REFUSAL_BYTES {
+            Err(Close::TooMany("too many shapes in a row were refused"))
+        } else {
+            Ok(Some(Request::Add(entry)))
+        }
     }
 
-    async fn renew(&mut self, token: &str, ids: Option<Vec<ShapeId>>) -> Result<(), Close> {
-        let ids = ids.unwrap_or_else(|| {
-            self.token = Some(token.into());
-            self.record.named_shapes()
-        });
-        let mut tokens = BadTokens::default();
-        for id in ids {
-            self.count_frame()?;
-            let Some(url) = self.record.give_up_permit(id) else { continue };
-            let authorized = self.gate.authorize_for_channel(url.as_deref(), Some(token), &self.caller);
-            match tokens.unless_refused(Some(token), authorized).await {
-                Ok(authorized) => self.record.renew(id, authorized),
-                Err(problem) => {
-                    request_log::refused(Subject::Url(url.as_deref().unwrap_or_default()), &problem);
-                    self.record.end(id, problem);
+    /// Returns the rest of its frame.
+    fn take_verdict(&mut self, Verdict { mut rest, request, outcome }: Verdict) -> Box<Checks> {
+        match (request, outcome) {
+            (Request::Add(entry), authorized) => {
+                let (url, cursor) = (entry.url.as_deref(), (rest.cursor.as_deref(), rest.cursor_check));
+                let authorized = authorized.and_then(|it| {
+                    Ok(self.memory.resize((self.record.len() + 1) * SHAPE_BYTES).map(|()| it)?)
+                });
+                match authorized.and_then(|it| Ok((it, entry.start(cursor, self.refetches_windows)?))) {
+                    Ok((authorized, start)) => self.record.add(entry.id, url, authorized, start),
+                    Err(problem) => {
+                        request_log::refused(Subject::Url(url.unwrap_or_default()), &problem);
+                        let frame = NodeFrame::ended(entry.id, problem);
+                        self.caller.charge(frame.bytes());
+                        rest.refusal_bytes += frame.bytes();
+                        self.outbox.push(frame);
+                    }
                 }
+                self.stranger.take_if(|_| !self.record.is_empty());
+            }
+            (Request::Renew(id, _), Ok(authorized)) => self.record.renew(id, authorized),
+            (Request::Renew(id, url), Err(problem)) => {
+                request_log::refused(Subject::Url(url.as_deref().unwrap_or_default()), &problem);
+                self.record.end(id, problem);
             }
         }
-        Ok(())
+        rest
     }
 
     fn take_outbox(&mut self) -> Option<Bytes> {
@@ -268,7 +338,7 @@ impl Reception {
         Box::pin(stream! {
             let outlet = OUTLET.try_with(Outlet::clone).ok();
             let (mut drained, mut replaced) = (pin!(drain.begun()), pin!(replaced.notified()));
-            let mut sent = Instant::now();
+            let (mut sent, mut has_kept_waiting) = (Instant::now(), false);
             let close = loop {
                 if let Some(bytes) = self.take_outbox() {
                     yield bytes;
@@ -276,63 +346,49 @@ impl Reception {
                 }
                 if self.is_open && !self.record.is_empty() {
                     self.deadline = None;
-                    if !self.record.has_worker() && let Err(refusal) = Box::pin(self.record.call_worker()).await {
-                        break refusal.into();
-                    }
+                    self.search = self.search.take().or_else(|| self.record.find_worker());
                 } else if incoming.is_none() {
                     break Close::Done("the channel has no shapes");
                 } else {
                     self.deadline.get_or_insert_with(|| Instant::now() + self.gate.config.request_timeout);
                 }
-                let heartbeat = (!self.record.has_worker()).then(|| sent + self.record.heartbeat);
-                let due = self.deadline.into_iter().chain(heartbeat).min();
+                let (deadline, heartbeat) = self.times(sent);
+                let due = deadline.into_iter().chain(heartbeat).min();
                 let timer = async { if let Some(due) = due { Box::pin(sleep_until(due)).await } else { pending().await } };
-                let is_flushed = self.outbox.is_empty();
+                let (is_flushed, is_searching) = (self.outbox.is_empty(), self.search.is_some());
+                let may_read = is_flushed && !is_searching && self.frame.is_none();
                 let next_incoming = async { incoming.as_mut()?.next().await };
                 let wake = tokio::select! {
                     biased;
                     () = &mut drained => break Close::Unavailable("this node is shutting down, or is behind the others"),
                     () = &mut replaced => break Close::Done("the client has opened another channel"),
+                    wake = poll_fn(|context| poll_waits(&mut self.frame, &mut self.search, context)) => wake,
                     () = timer => Wake::Timer,
-                    Some(received) = next_incoming, if is_flushed => Wake::Client(received),
-                    heard = self.record.next(outlet.as_ref().filter(|_| is_flushed)) => Wake::Link(heard),
+                    Some(received) = next_incoming, if may_read => Wake::Client(received),
+                    heard = self.record.next(outlet.as_ref().filter(|_| is_flushed)), if !is_searching => Wake::Link(heard),
                 };
                 self.record.take_deferred_notes();
                 let outcome = match wake {
-                    Wake::Timer if due == self.deadline => Err(Close::Done("the channel has had no shapes for too long")),
+                    Wake::Timer if due == deadline => Err(Close::Done("the channel has had no shapes for too long")),
                     Wake::Timer => {
                         self.outbox.push(NodeFrame::heartbeat());
-                        Ok(())
+                        has_kept_waiting = true;
+                        Ok(None)
                     }
-                    Wake::Client(Ok(received)) if !self.is_open && self.record.is_empty() => {
-                        let arrivals = self.gate.arrivals.clone();
-                        let mut turn = Box::pin(arrivals.enter(Need::Resume, 1));
-                        // A client that gave up would only come back with another handshake.
-                        let ticket = loop {
-                            match Box::pin(timeout(self.record.heartbeat / 2, &mut turn)).await {
-                                Ok(ticket) => break Box::new(ticket),
-                                Err(_) => yield self.record.encode(&[NodeFrame::heartbeat()]).unwrap_or_default(),
-                            }
-                        };
-                        Box::pin(ticket.begin(Box::pin(self.receive(received)))).await
+                    Wake::Client(received) => received.and_then(|it| self.begin_in_turn(it)).map(|()| None),
+                    Wake::Step(step) => self.take_step(*step).map(|()| None),
+                    Wake::Found(found) => {
+                        // The worker counts the client's silence from now.
+                        self.outbox.extend(std::mem::take(&mut has_kept_waiting).then(NodeFrame::heartbeat));
+                        Ok(Some(self.record.take_worker(*found)).filter(|bytes| !bytes.is_empty()))
                     }
-                    Wake::Client(Ok(received)) => Box::pin(self.receive(received)).await,
-                    Wake::Client(Err(close)) => Err(close),
-                    Wake::Link(Heard::Write(write)) => {
-                        self.record.take_notes(write.notes);
-                        yield write.bytes;
-                        Ok(())
-                    }
-                    Wake::Link(heard) => match Box::pin(self.follow(heard)).await {
-                        Ok(Some(bytes)) => {
-                            yield bytes;
-                            Ok(())
-                        }
-                        outcome => outcome.map(drop),
-                    },
+                    Wake::Failure(reason) => Err(reason),
+                    Wake::Link(heard) => self.follow(heard),
                 };
-                if let Err(close) = outcome {
-                    break close;
+                match outcome {
+                    Ok(Some(bytes)) => yield bytes,
+                    Ok(None) => {}
+                    Err(close) => break close,
                 }
             };
             metrics::counter!("sharedview_channel_closes_total", "code" => close.code().to_string()).increment(1);
@@ -345,10 +401,25 @@ impl Reception {
         })
     }
 
-    /// Acts on anything from the link but a write. Returns any bytes for the client.
-    async fn follow(&mut self, heard: Heard) -> Result<Option<Bytes>, Close> {
+    /// When the channel ends for want of shapes, and when it must write a heartbeat of its own, if it last wrote at `sent`.
+    fn times(&self, sent: Instant) -> (Option<Instant>, Option<Instant>) {
+        let heartbeat = self.record.heartbeat;
+        match (self.search.is_some(), self.frame.is_some(), self.record.has_worker()) {
+            // A client that gave up would only come back with another handshake, and a busy node's timers are late.
+            (true, ..) | (_, true, false) => (None, Some(sent + heartbeat / 2)),
+            (_, true, true) => (None, None),
+            (_, false, has_worker) => (self.deadline, (!has_worker).then(|| sent + heartbeat)),
+        }
+    }
+
+    /// Acts on what the link has brought. Returns any bytes for the client.
+    fn follow(&mut self, heard: Heard) -> Result<Option<Bytes>, Close> {
         let is_lost = matches!(heard, Heard::Leave { is_lost: true });
         let is_urgent = match heard {
+            Heard::Write(write) => {
+                self.record.take_notes(write.notes);
+                return Ok(Some(write.bytes));
+            }
             Heard::Standby(link) => {
                 self.record.stand_by_on(link);
                 return Ok(None);
@@ -371,7 +442,8 @@ impl Reception {
         if !self.record.mark().is_resumable() {
             return if is_urgent { Err(NODE_LOST) } else { Ok(None) };
         }
-        Ok(Some(self.record.hand_over(is_lost).await?))
+        self.search = self.record.find_successor(is_lost);
+        Ok(None)
     }
 }
 
@@ -385,28 +457,26 @@ impl Drop for Reception {
 enum Wake {
     Timer,
     Client(Result<Incoming, Close>),
+    Step(Box<Step>),
+    Found(Box<Found>),
+    Failure(Close),
     Link(Heard),
 }
 
-/// The tokens of one frame that have been refused. Anyone can send a frame, so a bad token in it is verified once,
-/// and not for each of a thousand shapes.
-#[derive(Default)]
-struct BadTokens<'a>(HashMap<&'a str, Problem>);
-
-impl<'a> BadTokens<'a> {
-    async fn unless_refused<T>(
-        &mut self,
-        token: Option<&'a str>,
-        authorize: impl Future<Output = Result<T, Problem>>,
-    ) -> Result<T, Problem> {
-        if let Some(problem) = token.and_then(|token| self.0.get(token)) {
-            return Err(problem.clone());
-        }
-        tokio::task::consume_budget().await;
-        authorize.await.inspect_err(|problem| {
-            if let Problem::Other(StatusCode::UNAUTHORIZED, _) | Problem::Unavailable(_) = problem {
-                self.0.extend(token.map(|token| (token, problem.clone())));
-            }
-        })
-    }
+/// Is ready when either wait has ended, and clears that one.
+fn poll_waits(
+    frame: &mut Option<FrameWait>,
+    search: &mut Option<Search>,
+    context: &mut Context<'_>,
+) -> Poll<Wake> {
+    let wake = if let Some(Poll::Ready(found)) = search.as_mut().map(|it| it.poll_unpin(context)) {
+        *search = None;
+        found.map(Wake::Found)
+    } else if let Some(Poll::Ready(step)) = frame.as_mut().map(|it| it.poll_unpin(context)) {
+        *frame = None;
+        step.map(Wake::Step)
+    } else {
+        return Poll::Pending;
+    };
+    Poll::Ready(wake.unwrap_or_else(|refusal| Wake::Failure(refusal.into())))
 }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use sv_model::{Position, ShapeName, planted};
 use sv_serve::{Handle, KeptShape, Refusal, ShapeId, WITHDRAWN};
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use crate::access::gate::Gate;
 use crate::access::rules::Permit;
 use crate::access::warrant::Warrant;
 use crate::link::call::{Call, with_home};
-use crate::link::conversation::{Heard, Link};
+use crate::link::conversation::{Conversation, Heard, Link};
 use crate::link::messages::{Key, Mark, Note, Standing};
 use crate::link::orders::{ChannelStart, Encoding, Entry, Order, Start};
 use crate::stream::handle;
@@ -54,6 +55,14 @@ enum Worker {
     Called(Call),
     /// The mark so far, the hash that will pick the worker, and the shapes that the first call is to begin with.
     Due(Mark, u64, Vec<Entry>),
+}
+
+/// The wait for a worker, which lasts while an edge has no serve node. Give its outcome to [`Record::take_worker`].
+pub type Search = BoxFuture<'static, Result<Box<Found>, Refusal>>;
+
+pub enum Found {
+    First(Call),
+    Successor { next: Conversation, is_lost: bool },
 }
 
 struct Recorded {
@@ -332,19 +341,54 @@ impl Record {
         call.next(outlet).await
     }
 
-    pub async fn call_worker(&mut self) -> Result<(), Refusal> {
-        let Worker::Due(mark, placement, entries) = &mut self.worker else { return Ok(()) };
-        let (mark, entries) = (*mark, std::mem::take(entries));
-        if let Some(edge) = self.upstream.edge()
-            && let Some(Entry { warrant, .. }) = entries.first().filter(|it| it.warrant.bearer.is_some())
-        {
-            *placement = with_home(edge, *placement, warrant.shape.clone()).await.unwrap_or(*placement);
+    /// It is `None` if the channel has a worker.
+    pub fn find_worker(&self) -> Option<Search> {
+        let Worker::Due(_, placement, entries) = &self.worker else { return None };
+        let (upstream, mut placement) = (self.upstream.clone(), *placement);
+        let first = entries.first().filter(|it| it.warrant.bearer.is_some());
+        let shape = first.map(|it| it.warrant.shape.clone());
+        Some(Box::pin(async move {
+            if let Some((edge, shape)) = upstream.edge().zip(shape) {
+                placement = with_home(edge, placement, shape).await.unwrap_or(placement);
+            }
+            Ok(Box::new(Found::First(Call::place(&upstream, placement).await?)))
+        }))
+    }
+
+    /// Looks for another worker to go on from the mark, which must be resumable. Do not call [`Record::next`] meanwhile.
+    pub fn find_successor(&mut self, is_lost: bool) -> Option<Search> {
+        let Worker::Called(call) = &mut self.worker else { return None };
+        let next = call.find_successor();
+        Some(Box::pin(async move { Ok(Box::new(Found::Successor { next: next.await?, is_lost })) }))
+    }
+
+    /// Returns what the client must be sent before anything of that worker's.
+    pub fn take_worker(&mut self, found: Found) -> Bytes {
+        let is_idle = self.kept().count() == self.shapes.len();
+        match (found, &mut self.worker) {
+            (Found::First(call), Worker::Due(mark, _, entries)) => {
+                let entries = std::mem::take(entries);
+                call.set_mark(*mark);
+                self.worker = Worker::Called(call);
+                self.open(entries);
+                Bytes::new()
+            }
+            (Found::Successor { next, is_lost }, Worker::Called(call)) => {
+                call.go_on_with(next);
+                if !is_lost {
+                    return self.reopen();
+                }
+                call.offer(self.shapes.len(), is_idle);
+                self.stay();
+                self.take_endings()
+            }
+            _ => unreachable!("a channel has one search at a time"),
         }
-        let call = Call::place(&self.upstream, *placement).await?;
-        call.set_mark(mark);
-        self.worker = Worker::Called(call);
-        self.open(entries);
-        Ok(())
+    }
+
+    /// Call it before adding or renewing a shape that was authorised some time ago. It may have been withdrawn since.
+    pub fn review(&self) {
+        self.call().into_iter().for_each(Call::review);
     }
 
     fn open(&self, entries: Vec<Entry>) {
@@ -372,20 +416,7 @@ impl Record {
         self.kept().filter(|(key, _)| keys.insert(*key)).for_each(|kept| self.mirror(kept));
     }
 
-    /// Has another worker go on from the mark, which must be resumable. Returns what the client must be sent first.
-    pub async fn hand_over(&mut self, is_lost: bool) -> Result<Bytes, Refusal> {
-        let is_idle = self.kept().count() == self.shapes.len();
-        let Worker::Called(call) = &mut self.worker else { return Ok(Bytes::new()) };
-        call.hand_over().await?;
-        if !is_lost {
-            return Ok(self.reopen());
-        }
-        call.offer(self.shapes.len(), is_idle);
-        self.stay();
-        Ok(self.take_endings())
-    }
-
-    /// The same, once the worker has room.
+    /// Has a successor go on, once it has room. Returns what the client must be sent first.
     pub fn take_up_offer(&mut self) -> Bytes {
         let Worker::Called(call) = &mut self.worker else { return Bytes::new() };
         if call.take_offer() { self.reopen() } else { Bytes::new() }

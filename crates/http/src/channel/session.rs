@@ -226,8 +226,8 @@ impl Session {
         let (mut owes_heartbeat, mut has_sent_changes) = (false, false);
         loop {
             let has_frames = self.output.has_frames();
-            if has_frames {
-                self.output.flush().await;
+            if has_frames && let Err(refusal) = self.channel.during(self.output.flush()).await {
+                return refusal;
             }
             let now = Instant::now();
             if has_frames {
@@ -274,7 +274,11 @@ impl Session {
                 Wake::Channel(Ok(Update::Changes(changes, checkpoint))) => {
                     has_sent_changes = !changes.is_empty();
                     self.last_checkpoint.take_if(|_| checkpoint.is_some());
-                    self.output.send_changes(&mut self.channel, &changes, checkpoint).await;
+                    if let Err(refusal) =
+                        self.output.send_changes(&mut self.channel, &changes, checkpoint).await
+                    {
+                        return refusal;
+                    }
                 }
             }
         }

@@ -104,6 +104,11 @@ impl Call {
         self.edge.iter().zip(name).any(|(edge, name)| !edge.serves(name))
     }
 
+    /// Has [`Heard::Review`] come before anything that the worker sends from now on.
+    pub fn review(&self) {
+        self.edge.iter().for_each(|_| self.current.0.tell(Heard::Review));
+    }
+
     /// Says that the call will last, so that it is worth a standby, and worth moving to a better node.
     pub fn stay(&self) {
         if let Some(edge) = self.edge.as_ref().filter(|_| matches!(self.current.0.role(), Role::Brief)) {
@@ -124,13 +129,24 @@ impl Call {
     /// Ends the conversation, of which nothing more reaches the client, and begins another from its mark. The caller must
     /// then send the order that it begins with, or make an [offer](Call::offer).
     pub async fn hand_over(&mut self) -> Result<(), Refusal> {
-        let edge = self.edge.as_ref().expect("only an edge's calls are told to leave");
+        self.find_successor().await.map(|next| self.go_on_with(next))
+    }
+
+    /// The first half of [`Call::hand_over`], which waits while there is no node. Do not call [`Call::next`] meanwhile.
+    pub fn find_successor(&mut self) -> impl Future<Output = Result<Conversation, Refusal>> + use<> {
+        let edge = self.edge.clone().expect("only an edge's calls are told to leave");
         let standby = self.standby.take().filter(|it| edge.placement.lock().is_usable(&it.0.link));
         let hash = self.current.0.hash;
-        let next = match standby {
-            Some(standby) => standby,
-            None => edge.link_for(hash).await?.attach(hash),
-        };
+        async move {
+            match standby {
+                Some(standby) => Ok(standby),
+                None => Ok(edge.link_for(hash).await?.attach(hash)),
+            }
+        }
+    }
+
+    /// The second half.
+    pub fn go_on_with(&mut self, next: Conversation) {
         next.0.set_role(Role::Brief);
         // A standby is told nothing, so its link may have ended just now.
         if next.0.link.is_closed() {
@@ -145,7 +161,6 @@ impl Call {
             self.stay();
         }
         metrics::counter!("sharedview_edge_resumes_total").increment(1);
-        Ok(())
     }
 
     /// All of a lost node's calls come to the next at once. So each waits for [`Heard::Ready`], and begins only then. It

@@ -12,6 +12,7 @@
 //! least position that the members have completed. A shape that is added later holds no checkpoint back. It is sent
 //! what it lacks, and becomes a member at the first checkpoint that lies between its offset and its progress.
 
+mod blocked;
 mod resting;
 mod slot;
 mod waits;
@@ -283,8 +284,9 @@ impl<S: ChannelShape> Channel<S> {
     }
 
     /// A pause between the slices of a long update, during which other clients' changes go first.
-    pub fn give_way(&self) -> impl Future<Output = ()> {
-        self.serve.front().give_way()
+    pub async fn give_way(&mut self) -> Result<(), Refusal> {
+        let front = self.serve.front().clone();
+        self.during(front.give_way()).await
     }
 
     /// Waits for something to tell the client. It is cancel-safe. An error ends the channel, whose client should
@@ -321,12 +323,9 @@ impl<S: ChannelShape> Channel<S> {
                 return Poll::Pending;
             }
             for index in 0..self.slots.len() {
-                match self.slots[index].poll(&self.serve, context, &self.wakeup) {
+                match self.poll_slot(index, context) {
                     Poll::Pending => {}
-                    Poll::Ready(Ok(is_other)) => {
-                        self.paths_checked.take_if(|_| is_other && !self.slots[index].has_best_paths());
-                        has_advanced = true;
-                    }
+                    Poll::Ready(Ok(())) => has_advanced = true,
                     Poll::Ready(Err(error)) => return Poll::Ready(self.end(index, error)),
                 }
             }
@@ -361,6 +360,12 @@ impl<S: ChannelShape> Channel<S> {
                 self.waits.aim_for(Position::default());
             }
         }
+    }
+
+    fn poll_slot(&mut self, index: usize, context: &mut Context<'_>) -> Poll<Result<(), S::Error>> {
+        self.slots[index].poll(&self.serve, context, &self.wakeup).map_ok(|is_other| {
+            self.paths_checked.take_if(|_| is_other && !self.slots[index].has_best_paths());
+        })
     }
 
     /// The shapes that resumed from the cursor have ended, if it is still ahead of the node and no member awaits it.

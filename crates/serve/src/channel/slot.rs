@@ -198,7 +198,7 @@ enum Source<Error> {
     CatchUp(BoxFuture<'static, (Feed, Result<Chunk, Refusal>)>, bool),
     Feed(Feed),
     /// The channel has yet to hear of it.
-    Failed(Refusal),
+    Failed(Option<Error>),
 }
 
 pub(super) struct Slot<S: ChannelShape> {
@@ -256,7 +256,9 @@ impl<S: ChannelShape> Slot<S> {
         });
         match &mut self.source {
             Source::Feed(_) => return Poll::Pending,
-            Source::Failed(refusal) => return Poll::Ready(Err(refusal.clone().into())),
+            Source::Failed(error) => {
+                return Poll::Ready(Err(error.take().expect("a shape that has failed leaves its channel")));
+            }
             Source::Admission(admission) => {
                 let Admitted { handle, feed, first, earliest } = ready!(admission.poll_unpin(context))?;
                 let handle = self.shape.prolong(handle);
@@ -283,7 +285,7 @@ impl<S: ChannelShape> Slot<S> {
                     return Poll::Ready(Ok(is_other));
                 }
                 (feed, Err(refusal @ Refusal::Unavailable(_))) if feed.is_open() => {
-                    self.source = Source::Failed(refusal);
+                    self.refuse(refusal.into())
                 }
                 // Admission reads only the transaction's first page, so it would not meet this failure again. It is
                 // needed only to give the client its next handle.
@@ -298,6 +300,16 @@ impl<S: ChannelShape> Slot<S> {
             },
         }
         Poll::Ready(Ok(true))
+    }
+
+    /// Has the next poll end the shape.
+    pub fn refuse(&mut self, error: S::Error) {
+        self.source = Source::Failed(Some(error));
+    }
+
+    /// Whether it has an admission or a catch-up under way.
+    pub fn is_working(&self) -> bool {
+        matches!(self.source, Source::Admission(_) | Source::CatchUp(..))
     }
 
     pub fn expired_handle(&self) -> Option<Handle> {
