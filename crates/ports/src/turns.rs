@@ -10,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 pub struct Turns {
     /// The priorities that have any turns, the most urgent first.
     turns: Vec<(Priority, Arc<Semaphore>)>,
+    total: usize,
 }
 
 /// The turn ends when this is dropped.
@@ -22,7 +23,15 @@ impl Turns {
         let turns =
             Vec::from_iter(with_turns.map(|priority| (priority, Semaphore::new(count(priority)).into())));
         assert!(!turns.is_empty(), "some priority has a turn");
-        Turns { turns }
+        Turns {
+            total: turns.iter().map(|(_, turns): &(_, Arc<Semaphore>)| turns.available_permits()).sum(),
+            turns,
+        }
+    }
+
+    /// How many turns of all priorities are in use.
+    pub fn taken(&self) -> usize {
+        self.total - self.turns.iter().map(|(_, turns)| turns.available_permits()).sum::<usize>()
     }
 
     /// The turns that the priority waits for, followed by those that are less urgent.

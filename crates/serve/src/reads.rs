@@ -185,6 +185,11 @@ impl Gateway {
         &self.rows
     }
 
+    pub fn turns_taken(&self) -> usize {
+        let of_users = self.later_pages.iter().map(|it| LATER_PAGES_PER_USER - it.available_permits());
+        of_users.chain(self.turns.iter().map(Turns::taken)).sum()
+    }
+
     /// A read that a lens makes. The subscription is charged for any page that there was no room for.
     pub async fn read_for_client(
         &self,

@@ -280,6 +280,11 @@ impl Serve {
         self.front.epoch()
     }
 
+    /// How many turns at the store the node's workers are using. An idle node uses none, even if its clients do not read.
+    pub fn turns_taken(&self) -> usize {
+        self.nodes().map(|node| node.gateway.turns_taken()).sum()
+    }
+
     /// Of the whole node. Its position is that of the worker that is furthest behind.
     pub fn status(&self) -> Status {
         let usage: Usage = self.nodes().map(Node::usage).sum();

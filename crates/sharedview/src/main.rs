@@ -32,6 +32,7 @@ use arguments::{Arguments, Command};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
+    process::abort_on_panic();
     process::allow_huge_pages(false);
     #[cfg(debug_assertions)]
     sv_model::planted::switch_on(std::env::var("SV_PLANTED_BUG").ok().as_deref());

@@ -80,6 +80,15 @@ pub fn stop_signal(notice: Duration) -> Result<impl Future<Output = Duration>> {
     })
 }
 
+/// Makes every build end at a panic, as a release does. A task that died unnoticed would leave a node looking healthy.
+pub fn abort_on_panic() {
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        std::process::abort();
+    }));
+}
+
 /// Huge pages save a cluster's large nodes about 7% of their CPU, but make a small process up to 70% larger. See
 /// `journal/with-postgres.md`.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "only Linux has them"))]

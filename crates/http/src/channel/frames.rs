@@ -158,8 +158,11 @@ impl Close {
 
 impl From<Refusal> for Close {
     fn from(refusal: Refusal) -> Close {
-        let Refusal::Unavailable(reason) = refusal else { unreachable!("only a shape is refused for good") };
-        Close::Unavailable(reason)
+        match refusal {
+            Refusal::Unavailable(reason) => Close::Unavailable(reason),
+            // Only a shape is refused for good, which its client learns when it resumes.
+            _ => Close::Unavailable("the channel cannot go on from where it is"),
+        }
     }
 }
 

@@ -432,6 +432,7 @@ impl Reception {
             Heard::Ready => return Ok(Some(self.record.take_up_offer())),
             Heard::Review if !self.record.end_withdrawn_shapes() => return Ok(None),
             Heard::Review => true,
+            Heard::Leave { is_lost: true } if self.record.may_be_fatal() => return Err(NODE_LOST),
             Heard::Leave { is_lost } => is_lost,
             // A worker that ends a channel has written why.
             _ => return Err(NODE_LOST),

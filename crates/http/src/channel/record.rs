@@ -320,6 +320,12 @@ impl Record {
                 }
             }
         }
+        if has_any && let Worker::Called(call) = &mut self.worker {
+            let mut all = self.shapes.iter().flat_map(|it| &it.resumption);
+            if call.may_be_fatal() && all.all(|it| it.start.is_member) {
+                call.note_served();
+            }
+        }
         if has_any && self.awaits_scope {
             self.awaits_scope = self.kept().count() < self.shapes.len();
         }
@@ -353,6 +359,11 @@ impl Record {
             }
             Ok(Box::new(Found::First(Call::place(&upstream, placement).await?)))
         }))
+    }
+
+    /// [`Call::may_be_fatal`].
+    pub fn may_be_fatal(&self) -> bool {
+        self.call().is_some_and(Call::may_be_fatal)
     }
 
     /// Looks for another worker to go on from the mark, which must be resumable. Do not call [`Record::next`] meanwhile.

@@ -91,8 +91,16 @@ impl ShapeRequest {
             page_timeout,
             cache_max_age,
         };
-        let question =
-            Box::new(Question { warrant, continuation, preferences, settings, mark: None, reached: None });
+        let deadline = Some(Deadline(Instant::now() + 2 * heartbeat));
+        let question = Box::new(Question {
+            warrant,
+            continuation,
+            preferences,
+            settings,
+            deadline,
+            mark: None,
+            reached: None,
+        });
         Ok(Box::new(ShapeRequest { question, permit, ticket, drain: drain.clone() }))
     }
 

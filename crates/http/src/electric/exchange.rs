@@ -198,7 +198,9 @@ impl Exchange {
                     let keep = || Order::Keep(0, sv_serve::KeptShape::new(question.warrant.shape.clone()));
                     self.call.standby().into_iter().for_each(|standby| standby.send(keep()));
                 }
-                (Heard::Leave { is_lost }, _) if self.can_go_on() => {
+                (Heard::Leave { is_lost }, _)
+                    if self.can_go_on() && !(is_lost && self.call.may_be_fatal()) =>
+                {
                     // A retry takes it off its own node, so the move back must not earn it more.
                     self.retries = self.retries.filter(|_| !is_lost).or(Some(RETRIES));
                     Box::pin(self.call.hand_over()).await?;
@@ -206,6 +208,7 @@ impl Exchange {
                 }
                 (Heard::Ready, _) if is_due => self.ask_again()?,
                 (Heard::Head(head), _) => {
+                    self.call.note_served();
                     self.retries = self.retries.and_then(|left| left.checked_sub(1));
                     self.retries.take_if(|_| head.status != StatusCode::SERVICE_UNAVAILABLE);
                     let Some(left) = self.retries else { return Ok(Heard::Head(head)) };

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use sv_model::{Position, Witness};
 use sv_serve::{Handle, Refusal};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::exchange::Exchange;
 use super::reply::{OFFSET, Reply};
@@ -62,10 +62,9 @@ impl Polls {
     pub async fn answer(
         self: &Arc<Self>,
         upstream: &Upstream,
-        mut question: Box<Question>,
+        question: Box<Question>,
         drain: Drain,
     ) -> Result<Response, Refusal> {
-        let asked = Instant::now();
         if let Some(stream) = self.take(&question.continuation) {
             let (mut stream, mut is_new) = (stream.filter(|it| it.is_for(&question)), false);
             if let Some((stream, holder)) = stream.as_mut().zip(question.warrant.holder) {
@@ -86,7 +85,6 @@ impl Polls {
                     settings.cache_max_age,
                 ));
             }
-            question.settings.heartbeat = question.settings.heartbeat.saturating_sub(asked.elapsed());
         }
         let response = Box::pin(Exchange::ask(upstream, question, drain)).await?;
         let header = |name| response.headers().get(name)?.to_str().ok();

@@ -70,6 +70,8 @@ pub struct Shapes {
     reached: Option<(SourceHistory, Position)>,
     drain: Drain,
     asked: Instant,
+    /// [`Question::deadline`].
+    deadline: Instant,
 }
 
 impl Shapes {
@@ -94,6 +96,7 @@ impl Shapes {
             reached,
             drain,
             asked,
+            deadline: question.deadline.map_or(asked + 2 * heartbeat, |it| it.0),
         }
     }
 
@@ -368,8 +371,11 @@ impl Shapes {
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
             return Ok((Offset::Through(after), false, body));
         }
-        let (now, wait) = (Instant::now(), jittered(self.heartbeat));
-        let deadlines = [now + wait, now + 2 * wait].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
+        let jitter = self.heartbeat - jittered(self.heartbeat);
+        let deadlines = [self.heartbeat + jitter, 2 * jitter].map(|earlier| {
+            let at = self.deadline.checked_sub(earlier).unwrap_or(self.asked);
+            expiry.map_or(at, |expiry| expiry.min(at))
+        });
         let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &self.drain).await?;
         if mode == Mode::CatchUp && chunk.current && self.serve.is_source_past(end) {
             drop((chunk, feed));

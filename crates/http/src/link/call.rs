@@ -22,6 +22,8 @@ pub struct Call {
     standby: Option<Conversation>,
     /// Whether the worker has yet to take up an offer.
     is_offered: bool,
+    /// Whether it has come from a lost node, and no worker has served it since.
+    is_suspect: bool,
     /// [`Link::delivered`] of the node that it has left. An idle client's mark is seconds older.
     delivered: Position,
 }
@@ -58,7 +60,14 @@ impl Call {
             current.0.tell(Heard::Review);
             edge.has_arrival.store(true, Relaxed);
         }
-        Ok(Call { edge, current, standby: None, is_offered: false, delivered: Position::default() })
+        Ok(Call {
+            edge,
+            current,
+            standby: None,
+            is_offered: false,
+            is_suspect: false,
+            delivered: Position::default(),
+        })
     }
 
     pub fn send(&self, order: Order) {
@@ -169,7 +178,18 @@ impl Call {
         let stuck_at =
             Some(if is_idle { self.mark().position.max(self.delivered) } else { Position::default() });
         self.send(Order::Offer(Some(Offer { queries, cause: Cause::Loss, stuck_at })));
-        self.is_offered = true;
+        (self.is_offered, self.is_suspect) = (true, true);
+    }
+
+    /// Whether the node that has just been lost is the second in a row to die with this call's queries, and without serving
+    /// them. One of them may be the cause, so the call must end, and not be carried to every other node.
+    pub fn may_be_fatal(&self) -> bool {
+        self.is_suspect && !self.is_offered
+    }
+
+    /// Says that its worker has admitted all its queries.
+    pub fn note_served(&mut self) {
+        self.is_suspect = false;
     }
 
     /// Whether [`Heard::Ready`] calls for the order to begin. It may answer an offer that a handover has overtaken.

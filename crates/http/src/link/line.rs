@@ -2,7 +2,8 @@
 //!
 //! All of a link's conversations share one outbox, which is emptied a turn at a time. A turn has every small write, and
 //! only so much of the large ones, so pages and catch-ups do not delay small changes. A conversation stops while its
-//! credit is spent or it has a large write waiting. That bounds the outbox, and a blocked client costs its worker nothing.
+//! credit is spent or it has a large write waiting. That bounds the outbox. A conversation that has stopped must
+//! hold no turn that others wait for, which a channel ensures with [`Channel::during`](sv_serve::Channel::during).
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -48,14 +49,24 @@ pub struct Outbox {
 
 struct Queues {
     small: VecDeque<(ConversationId, Down)>,
-    /// The large writes, and whatever follows one in its conversation, each with its [`weight`].
-    large: VecDeque<(Line, Down, usize)>,
+    /// The large writes, and whatever follows one in its conversation.
+    large: VecDeque<Large>,
+    /// How many small messages have been taken.
+    small_taken: usize,
     /// The weights of each queue.
     small_bytes: usize,
     large_bytes: usize,
     charge: Charge,
     pace: Pace,
     is_closed: bool,
+}
+
+struct Large {
+    line: Line,
+    down: Down,
+    weight: usize,
+    /// How many small messages came before it. Some may be of its conversation, so it waits for those, and for no later one.
+    after: usize,
 }
 
 impl Queues {
@@ -80,6 +91,7 @@ impl Outbox {
         let queues = Queues {
             small,
             large,
+            small_taken: 0,
             small_bytes,
             large_bytes,
             charge: account.open(Class::Work),
@@ -135,11 +147,11 @@ impl Outbox {
             queues.pace.count_message(turn.iter().map(|(id, _)| *id));
             queues.small_bytes = queues.small_bytes / all * queues.small.len();
         }
-        let mut bytes = 0;
-        // A large write may not overtake a small one of its conversation.
+        queues.small_taken += turn.len();
+        let (mut bytes, small_taken) = (0, queues.small_taken);
         while bytes < TURN_BYTES
-            && queues.small.is_empty()
-            && let Some((Line(line), down, weight)) = queues.large.pop_front()
+            && let Some(Large { line: Line(line), down, weight, .. }) =
+                queues.large.pop_front_if(|large| large.after <= small_taken)
         {
             (bytes, queues.large_bytes) = (bytes + length(&down), queues.large_bytes - weight);
             turn.push((line.id, down));
@@ -163,7 +175,7 @@ impl Outbox {
 /// The memory that a message keeps. Bytes that it shares with a page or with other clients are not its own.
 fn weight(down: &Down) -> usize {
     let is_own = matches!(down, Down::Write(write) if write.bytes.is_unique());
-    size_of::<(Line, Down, usize)>() + if is_own { length(down) } else { 0 }
+    size_of::<Large>() + if is_own { length(down) } else { 0 }
 }
 
 fn length(down: &Down) -> usize {
@@ -244,7 +256,7 @@ impl Line {
     pub(super) fn give_order(&self, order: Order) {
         self.0.probe.note_order(&order);
         let (orders, waker) = &mut *self.0.orders.lock();
-        orders.push_back(order);
+        order.join(orders);
         waker.iter().for_each(Waker::wake_by_ref);
     }
 
@@ -271,7 +283,8 @@ impl Line {
             return;
         } else if is_large {
             waiting.fetch_add(1, SeqCst);
-            queues.large.push_back((self.clone(), down, weight));
+            let after = queues.small_taken + queues.small.len();
+            queues.large.push_back(Large { line: self.clone(), down, weight, after });
             queues.large_bytes += weight;
             outbox.has_large.notify_one();
         } else {
@@ -360,6 +373,23 @@ mod tests {
         fill();
         outbox.close();
         assert_eq!(account.used(), 0);
+    }
+
+    #[test]
+    fn a_large_write_waits_only_for_the_small_ones_that_came_before_it() {
+        let outbox = Outbox::new(&Account::new(1 << 30), Arc::default());
+        let [busy, other] = [0, 1].map(|id| Line::new(id, outbox.clone()));
+        let write =
+            |line: &Line, bytes| line.write_now(Write { bytes: vec![0; bytes].into(), ..Write::default() });
+        (0..TURN_WRITES).for_each(|_| _ = write(&busy, 0));
+        for bytes in [1, SMALL_BYTES + 1] {
+            write(&other, bytes);
+        }
+        let turn = || {
+            (0..TURN_WRITES).for_each(|_| _ = write(&busy, 0));
+            Vec::from_iter(outbox.take_turn().iter().filter(|(id, _)| *id == 1).map(|(_, down)| length(down)))
+        };
+        assert_eq!([turn(), turn()], [vec![], vec![1, SMALL_BYTES + 1]]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What the side with the socket sends to a worker.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use sv_serve::{Handle, KeptShape, ShapeId};
 use super::messages::{ConversationId, Key, Mark};
 use crate::access::cipher::Cipher;
 use crate::access::term::Consent;
-use crate::access::warrant::Warrant;
+use crate::access::warrant::{Deadline, Warrant};
 use crate::electric::reply::Preferences;
 use crate::electric::request::Continuation;
 use crate::stream::handle;
@@ -72,6 +73,31 @@ pub enum Order {
     End(ShapeId, Bytes),
 }
 
+impl Order {
+    /// Joins the orders that a conversation has yet to take, and drops those that it undoes. However long a worker is stalled,
+    /// that leaves a few for each shape that the worker or the client has.
+    pub fn join(self, queue: &mut VecDeque<Order>) {
+        let (mut index, mut is_undone) = (queue.len(), false);
+        while index > 0 && !is_undone {
+            index -= 1;
+            match (&queue[index], &self) {
+                // That has the shapes of all earlier orders, and an earlier shape may have had the same id.
+                (Order::Open(_), _) => break,
+                (Order::Add(entry), Order::Renew(id, _)) if entry.id == *id => break,
+                (Order::Add(entry), Order::Remove(id)) if entry.id == *id => is_undone = true,
+                (Order::Keep(key, _), Order::Forget(other)) if key == other => is_undone = true,
+                (Order::Renew(id, _), Order::Renew(other, _) | Order::Remove(other))
+                | (Order::End(id, _), Order::Remove(other))
+                    if id == other => {}
+                (Order::Offer(_), Order::Offer(_)) => {}
+                _ => continue,
+            }
+            queue.remove(index);
+        }
+        queue.extend((!is_undone).then_some(self));
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
     pub queries: usize,
@@ -97,6 +123,9 @@ pub struct Question {
     pub continuation: Continuation,
     pub preferences: Preferences,
     pub settings: Settings,
+    /// Two heartbeats after the request arrived, which is the longest that a poll waits. A move does not change it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<Deadline>,
     /// It is set if the request goes on with an event stream that another worker began.
     pub mark: Option<Mark>,
     /// How far an edge had come with any client, if the request is not live. Its `up-to-date` must be no earlier.
@@ -164,4 +193,30 @@ pub struct Start {
     pub is_member: bool,
     /// Whether the client would rather refetch a window than be sent many more changes than it has rows.
     pub refetches_window: bool,
+}
+
+#[test]
+fn a_stalled_worker_is_left_only_the_orders_that_still_matter() {
+    let shape = KeptShape::new(sv_query::Shape::default());
+    let warrant = || Warrant { shape: shape.clone(), holder: None, bearer: None };
+    let add = |id| {
+        let (witness, handle, expired_handle, is_member, refetches_window) = Default::default();
+        let start =
+            Start { offset: Offset::Start, witness, handle, expired_handle, is_member, refetches_window };
+        Order::Add(Box::new(Entry { id, key: 0, warrant: warrant(), start }))
+    };
+    let renew = |id| Order::Renew(id, Box::new(warrant()));
+    let mut queue = VecDeque::new();
+    // The worker has the shapes 0 and 1.
+    [Order::Remove(1), add(1)].into_iter().for_each(|order| order.join(&mut queue));
+    for id in 2..100 {
+        let brief = [add(id), renew(id), Order::End(id, Bytes::new()), Order::Remove(id)];
+        let others = [renew(0), Order::Keep(id, shape.clone()), Order::Remove(1), add(1), Order::Forget(id)];
+        brief.into_iter().chain(others).chain([renew(1)]).for_each(|order| order.join(&mut queue));
+    }
+    let is_expected = matches!(
+        queue.make_contiguous(),
+        [Order::Remove(1), Order::Renew(0, _), Order::Add(_), Order::Renew(1, _)]
+    );
+    assert!(is_expected, "{} orders are left", queue.len());
 }

@@ -14,7 +14,7 @@ use super::line::{Line, Outbox};
 use super::messages::ConversationId;
 use super::orders::{Order, Up};
 
-/// The side with the socket reads nothing from a client that is blocked, which bounds this queue.
+/// Those that a conversation has yet to take. [`Order::join`] bounds them.
 pub struct Orders(Line);
 
 /// It never ends, since its task is aborted with its conversation.

@@ -202,7 +202,8 @@ fn adopt(order: &mut Order, delay: Duration) {
         Order::Answer(question) => {
             question.warrant.shape.name.iter_mut().for_each(|it| Arc::make_mut(it).is_relayed = true);
             adopt_bearer(&mut question.warrant.bearer);
-            question.continuation.expiry.iter_mut().for_each(|expiry| bring_forward(&mut expiry.0));
+            let deadlines = question.continuation.expiry.iter_mut().chain(&mut question.deadline);
+            deadlines.for_each(|deadline| bring_forward(&mut deadline.0));
         }
         Order::Open(start) => start.entries.iter_mut().for_each(|it| adopt_bearer(&mut it.warrant.bearer)),
         Order::Add(entry) => adopt_bearer(&mut entry.warrant.bearer),

@@ -192,6 +192,7 @@ pub(super) enum Standing {
     Member,
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every slot has its feed")]
 enum Source<Error> {
     Admission(BoxFuture<'static, Result<Admitted, Error>>),
     /// The flag is set if the shape is current, and its lens is only working on the latest changes.

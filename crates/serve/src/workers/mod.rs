@@ -8,6 +8,7 @@ mod placement;
 mod rounds;
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use parking_lot::Mutex;
 use sv_engine::{Part, TICK};
 use sv_ports::{Ingest, Log, Store};
 use sv_rows::RowCache;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -89,7 +90,8 @@ impl Workers {
         let (log, placement, tasks) =
             (SharedLog::new(common.clone()), Mutex::new(placement), Mutex::default());
         let workers = Arc::new(Workers { log: log.clone(), common, rows, main, all, placement, tasks });
-        workers.run(workers.new_node(0), log.read_from_first());
+        let thread = workers.start_thread(0).expect("the process has only just started");
+        workers.run(workers.new_node(0), log.read_from_first(), thread);
         workers.tasks.lock().spawn(log.fill(events, workers.rows.clone()));
         workers.tasks.lock().spawn(workers.common.bursts.clone().watch());
         workers.tasks.lock().spawn(Workers::watch(Arc::downgrade(&workers)));
@@ -122,11 +124,13 @@ impl Workers {
         if number == self.all.len() || sibling.health().is_err() {
             return None;
         }
+        let failed = |error: &io::Error| tracing::debug!(%error, "cannot start another worker");
+        let thread = self.start_thread(number).inspect_err(failed).ok()?;
         let (start, events) = self.log.read_from_end(number)?;
         let node = self.new_node(number);
         node.state.write().take(start);
         node.hearing.join(&sibling.hearing);
-        self.run(node, events);
+        self.run(node, events, thread);
         Some(())
     }
 
@@ -135,11 +139,12 @@ impl Workers {
         Arc::new(Node::new(number, front, self.rows.clone()))
     }
 
-    fn run(&self, node: Arc<Node>, events: BoxStream<'static, Heard>) {
-        let (runtime, thread) = match self.common.config.has_threads {
-            true => start_thread(node.number),
-            false => (self.main.clone(), None),
-        };
+    /// It fails at a limit on processes. The node then goes on with the workers that it has.
+    fn start_thread(&self, number: usize) -> io::Result<Thread> {
+        if self.common.config.has_threads { start_thread(number) } else { Ok((self.main.clone(), None)) }
+    }
+
+    fn run(&self, node: Arc<Node>, events: BoxStream<'static, Heard>, (runtime, thread): Thread) {
         let (mut tasks, snapshots) = (JoinSet::new(), Arc::<SourceSnapshots>::default());
         tasks.spawn_on(driver::run(node.clone(), events), &runtime);
         tasks.spawn_on(rounds::run(node.scheduler.clone()), &runtime);
@@ -220,13 +225,22 @@ impl Worker {
     }
 }
 
-fn start_thread(number: usize) -> (Handle, Option<oneshot::Sender<Infallible>>) {
+/// A worker's runtime, and what keeps its thread alive if it has one.
+type Thread = (Handle, Option<oneshot::Sender<Infallible>>);
+
+fn start_thread(number: usize) -> io::Result<Thread> {
     // By default a task that another thread wakes, as the log does the driver, would wait for thirty of this one's.
     let runtime = Builder::new_current_thread().global_queue_interval(2).enable_time().build();
     // A worker opens no socket. With a driver for them, each of its yields would be a system call.
-    let runtime = runtime.expect("it needs no file");
+    let runtime = runtime?;
     let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
     let thread = std::thread::Builder::new().name(format!("worker-{number}"));
-    thread.spawn(move || runtime.block_on(ended).ok()).expect("the process can start a few more threads");
-    (handle, Some(alive))
+    // A runtime may not be dropped inside another, as it would be with a thread that fails to start.
+    let (give, take) = std::sync::mpsc::channel::<Runtime>();
+    if let Err(error) = thread.spawn(move || take.recv().map(|runtime| runtime.block_on(ended).ok())) {
+        runtime.shutdown_background();
+        return Err(error);
+    }
+    _ = give.send(runtime);
+    Ok((handle, Some(alive)))
 }

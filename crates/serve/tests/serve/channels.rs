@@ -165,13 +165,19 @@ async fn no_checkpoint_precedes_a_cursor_that_the_source_has_even_if_its_shape_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn clients_that_are_not_polled_keep_no_other_from_planning_a_long_filter() {
+async fn a_blocked_channel_keeps_no_other_client_from_planning_a_long_filter() {
+    sv_model::planted::switch_on(std::env::var("BUG").ok().as_deref());
     let serve = kestrel().serve(Config::default()).await;
-    let long = |id| shape("tasks", &format!("project = {id}{}", " OR project = 0".repeat(100)));
-    let shapes: Vec<_> = (1..=4).map(long).collect();
-    let mut parked: Vec<_> = shapes.iter().map(|shape| Box::pin(serve.subscribe(shape))).collect();
-    parked.iter_mut().for_each(|subscribe| _ = subscribe.now_or_never());
-    serve.subscribe(&long(5)).await.unwrap();
+    let long = |id| format!("project = {id}{}", " OR project = 0".repeat(100));
+    let client = Resumption { received: Received::Nothing, handle: None, expired_handle: None };
+    let mut channel = Channel::open(&serve).unwrap();
+    (1..32).for_each(|id| channel.add(id, tasks(&serve, &long(id)), client));
+    // Two of its shapes are then being planned, and the others are in line.
+    assert!(channel.next().now_or_never().is_none());
+    sleep(Duration::from_secs(1)).await;
+    assert!(channel.next().now_or_never().is_none());
+    let other = async { drop(serve.subscribe(&shape("tasks", &long(32))).await.unwrap()) };
+    channel.during(other).await.unwrap();
 }
 
 /// A channel whose shape has been sent only a part of a transaction of 1,000 rows, and the rows of that part.

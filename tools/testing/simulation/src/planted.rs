@@ -22,6 +22,7 @@ pub fn bugs() -> impl Iterator<Item = Bug> {
         {
             [name, "faults", rarity, _] => (name, run, rarity),
             [name, "times", rarity, _] => (name, crate::run_with_times, rarity),
+            [name, "users", rarity, _] => (name, crate::run_with_users, rarity),
             [name, "streams", rarity, _] => (name, streams::check, rarity),
             [name, "screens", rarity, _] => (name, streams::screens::check, rarity),
             _ => panic!("planted.tsv has a malformed line: {line}"),

@@ -160,6 +160,9 @@ impl Run {
         self.recover()?;
         self.calm()?;
         self.repeat()?;
+        if has_users && self.world.dice().random() {
+            return self.block_users();
+        }
         if self.random.random_ratio(1, 4) {
             self.crowd()
         } else if self.random.random_ratio(1, 4) {
@@ -268,7 +271,7 @@ impl Run {
         self.write_for(FIRST_FAULT)
     }
 
-    fn write_for(&mut self, duration: Duration) -> Option<()> {
+    pub fn write_for(&mut self, duration: Duration) -> Option<()> {
         let end = self.world.now() + duration;
         while self.world.now() < end {
             self.write(0.5);
@@ -374,7 +377,7 @@ impl Run {
     }
 
     /// Runs until the given check finds nothing wrong, or records a violation at the time limit.
-    fn within(
+    pub fn within(
         &mut self,
         limit: Duration,
         writes: f64,

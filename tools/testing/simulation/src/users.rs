@@ -13,13 +13,15 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 use sv_http::parse_handle;
 use sv_model::{Position, Witness};
+use tokio::time::sleep;
 
 use crate::client::{Change, Client, Readers};
 use crate::front::{HEARTBEAT, Offset};
 use crate::named::{Narrowed, USERS, draw};
 use crate::predicate::COLUMNS;
+use crate::process::Running;
 use crate::query::{Rows, Seen};
-use crate::run::Run;
+use crate::run::{RECOVERY, Run, SECOND};
 use crate::screens::{Caller, Copy, Device, Judge, Query, Refusal};
 use crate::{relations, session};
 
@@ -29,6 +31,7 @@ impl Run {
         let has_times = self.world.database.lock().timeline().last().state.now.is_some();
         let (file, queries) = draw(&mut random, has_times, *self.world.revisions_left.lock() > 0);
         self.world.named_shapes.get_or_init(|| (file, HEARTBEAT));
+        self.fill_sockets_at_times(self.world.dice());
         let balancer = self.audience.lock().balancer.clone();
         let all = Arc::new(Readers { balancer, last_served: Mutex::default() });
         for (claims, queries) in USERS.into_iter().zip(queries) {
@@ -50,12 +53,40 @@ impl Run {
             });
         }
     }
+
+    /// It goes on until the faults have healed.
+    fn fill_sockets_at_times(&self, mut random: StdRng) {
+        let (world, audience) = (self.world.clone(), self.audience.clone());
+        self.clients.process.handle.spawn(async move {
+            while !audience.lock().attentive {
+                world.links.lock().are_sockets_full = random.random_ratio(1, 8);
+                sleep(Duration::from_millis(8 << random.random_range(0..8))).await;
+            }
+            world.links.lock().are_sockets_full = false;
+        });
+    }
+
+    /// The users ask for much, and read none of it. Once the writes stop, no worker may be using a turn for them.
+    pub fn block_users(&mut self) -> Option<()> {
+        self.world.trace(format_args!("the users' sockets are full"));
+        self.world.links.lock().are_sockets_full = true;
+        self.write_for(SECOND)?;
+        self.within(RECOVERY, 0.0, "TurnsKept", |run| {
+            let turns = |it: &Running| Some(it.process.roles()?.serve.as_ref()?.turns_taken());
+            let taken: usize = run.running.values().filter_map(turns).sum();
+            (taken > 0).then(|| format!("idle workers are using {taken} turns"))
+        })?;
+        self.world.links.lock().are_sockets_full = false;
+        self.recover()
+    }
 }
 
 async fn follow(mut device: Device, is_attentive: impl Fn() -> bool) -> Result<Infallible, String> {
     device.open_some();
     loop {
-        if is_attentive() {
+        if is_attentive() && device.caller.world.links.lock().are_sockets_full {
+            device.flood().await?;
+        } else if is_attentive() {
             device.settle(0).await?;
         } else {
             device.wander().await?;

@@ -41,6 +41,8 @@ pub struct Links {
     pub slow: Vec<(Place, Duration)>,
     /// Places that get only a few of the source's events in a second, and until when.
     pub narrow: Vec<(Place, Duration)>,
+    /// Whether the sockets of the users' channels are full, so that a node can write no rows to them.
+    pub are_sockets_full: bool,
 }
 
 pub struct World {

@@ -5,6 +5,7 @@ mod outages;
 mod pace;
 mod queue;
 mod takeover;
+mod waits;
 mod withdrawals;
 mod zones;
 

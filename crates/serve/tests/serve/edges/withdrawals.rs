@@ -39,6 +39,36 @@ async fn a_client_that_drops_or_renews_a_shape_as_it_is_withdrawn_is_sent_no_lat
     }
 }
 
+/// Its user is at the limit on requests, so its check waits until another channel has closed.
+#[tokio::test(start_paused = true)]
+async fn a_shape_that_is_withdrawn_while_it_is_being_authorised_is_sent_no_row() {
+    let files = [file(1, "project = $1"), file(2, "assignee = $1")];
+    let (rig, files) = (Rig::new().await, files.map(|it| format!("limits.requests_per_user = 2\n{it}")));
+    let door = Door::with_shapes(Upstream::Edge(rig.edge.clone()), rig.world.clone(), &files[0]);
+    rig.world.commit([put(TASKS, 1, 1, 7)]);
+    let entry =
+        |id, name| json!({ "type": "add", "id": id, "url": format!("/v1/shapes/{name}"), "offset": "-1" });
+    let [mut channel, mut other] = [(); 2].map(|()| door.channels.open().unwrap());
+    for channel in [&mut channel, &mut other] {
+        let open = json!({ "type": "open", "token": token(1), "shapes": [entry(0, "teams")] });
+        channel.to_node.unbounded_send(open.to_string()).unwrap();
+        frames_during(channel, &rig.world, 1).await;
+    }
+    channel.to_node.unbounded_send(entry(1, "mine").to_string()).unwrap();
+    frames(&mut channel).await;
+    let [loose, tight] = files.map(|text| LoadedShapes::first(text).unwrap());
+    rig.world.0.lock().publish(|database| {
+        Arc::make_mut(&mut database.catalog).change_shapes(tight.replacing(&loose, 0));
+        database.publish(Vec::new(), Some(database.catalog.clone()), 1)
+    });
+    frames(&mut channel).await;
+    drop(other);
+
+    let all = frames_during(&mut channel, &rig.world, 1).await;
+    let told = all.iter().filter(|it| it["id"] == 1).map(|it| format!("{} {}", it["type"], it["status"]));
+    assert_eq!(Vec::from_iter(told), [r#""ended" 503"#]);
+}
+
 /// The token's time is counted from its request on the paused clock. If it has expired by the real one, that is a 401 too.
 #[tokio::test(start_paused = true)]
 async fn a_request_whose_token_expires_while_it_waits_for_a_node_is_sent_no_row() {

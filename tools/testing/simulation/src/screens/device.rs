@@ -13,6 +13,8 @@ use super::caller::{Caller, Refusal, is_change};
 use super::copy::Copy;
 use super::door::{Connection, connect};
 
+const FLOOD: usize = 120;
+
 pub struct Device {
     pub caller: Caller,
     random: StdRng,
@@ -75,6 +77,27 @@ impl Device {
                 self.add(query, None);
             }
         }
+    }
+
+    /// Connects again with so many queries that their first answers are more than a socket takes, and drops the extra ones once
+    /// the socket has had room for a while. Some are new, and the others resume from the copies that it has put away.
+    pub async fn flood(&mut self) -> Result<(), String> {
+        let first = self.last_id + 1;
+        self.connection = None;
+        for _ in 0..FLOOD {
+            let query = self.caller.queries.choose(&mut self.random).expect("a user has some").number;
+            let copy =
+                self.saved.choose(&mut self.random).filter(|_| self.random.random_ratio(3, 4)).cloned();
+            self.add(copy.as_ref().map_or(query, |copy| copy.query), copy);
+        }
+        while self.caller.world.links.lock().are_sockets_full {
+            self.listen(Duration::from_millis(100)).await?;
+        }
+        while self.entries.range(first..).any(|(_, entry)| !entry.is_member) {
+            self.receive().await?;
+        }
+        (first..=self.last_id).for_each(|id| drop(self.remove(id)));
+        Ok(())
     }
 
     pub async fn listen(&mut self, time: Duration) -> Result<(), String> {

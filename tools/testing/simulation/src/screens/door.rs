@@ -19,10 +19,11 @@ use sv_http::{
 };
 use sv_ports::Ingest;
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 
 use crate::client::PATIENCE;
 use crate::process::{Process, call};
-use crate::world::{Place, World};
+use crate::world::{Place, TICK, World};
 use crate::{cpu, session};
 
 pub const SECRET: &str = "the-secret-of-the-simulation-and-of-its-tokens";
@@ -156,11 +157,25 @@ pub fn connect(world: &Arc<World>, place: Place) -> Connection {
         world.travel(Place::Clients, place).await;
         Some((frame, (frames, world)))
     });
+    let links = world.clone();
+    let unless_full = move |frame: String| {
+        let (world, has_rows) = (links.clone(), frame.contains("\"messages\":"));
+        async move {
+            while has_rows && world.links.lock().are_sockets_full {
+                sleep(TICK).await;
+            }
+            frame
+        }
+    };
     let session = async move {
         let channel = there.roles().and_then(|roles| roles.door.as_ref()?.channels.open());
         let Some(LocalChannel { to_node, from_node }) = channel else { return stream::empty().boxed() };
         let pass_on = move |frame: Value| future::ready(to_node.unbounded_send(frame.to_string())).map(drop);
-        from_node.take_until(frames.for_each(pass_on)).inspect(|frame| charge(frame)).boxed()
+        from_node
+            .take_until(frames.for_each(pass_on))
+            .inspect(|frame| charge(frame))
+            .then(unless_full)
+            .boxed()
     };
     let from_node = call(world, (Place::Clients, process), PATIENCE, session.flatten_stream());
     Connection { to_node, from_node: from_node.filter_map(|frame| future::ready(frame.ok())).boxed() }
