@@ -127,6 +127,11 @@ async function writeAtRandom(
     for (const { writes } of pages) for (const { reason } of writes.held) reasons.add(reason)
   }
 
+  if (lasts && random(3) === 0) {
+    // The user comes back months later.
+    for (const page of pages) page.crash()
+    clock.now += 91 * 86_400_000
+  }
   ;[delivery.route, delivery.failure, hasNetwork] = [direct, undefined, true]
   delivery.promoteStandby()
   breakStore([])
@@ -139,6 +144,7 @@ async function writeAtRandom(
     const page = open()
     await world.run(5000)
     if (page.writes.held.length === 0) continue
+    for (const { reason } of page.writes.held) reasons.add(reason)
     resolveHolds(page)
     await world.run(5000)
   }
@@ -176,7 +182,8 @@ test("so it is while faults last, and writes are held", async () => {
     const failed = (cause: unknown) => Promise.reject(new Error(`seed ${seed} failed`, { cause }))
     await deliver(seed, script, underLastingFaults).catch(failed)
   }
-  for (const reason of ["failing", "overtaken", "organization"]) assert(reasons.has(reason), `none was ${reason}`)
+  for (const reason of ["failing", "overtaken", "organization", "old"])
+    assert(reasons.has(reason), `none was ${reason}`)
 })
 
 /** Each fault, and what the judge must say of it. */
