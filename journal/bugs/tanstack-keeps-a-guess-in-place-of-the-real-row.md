@@ -21,3 +21,11 @@ With 0.9.2, a handler that does not wait for a position now loses its guess befo
 ## Test
 
 In `clients/typescript/test/live/collections.ts`: "the guess of TanStack DB's own write gives way to the real row".
+
+## It remained beside an action
+
+A model's review of the clients and connectors at `abec9e5b` found it. Its script is `adapters/finished-insert-stays-as-a-second-row-beside-an-action`.
+
+With 0.9.2, an insert under a temporary id stayed beside the real row if a `createOptimisticAction` was under way when it ended. The empty commit waited behind the action, and was used up by the truncation that applied the next change, which keeps guesses.
+
+The adapter now makes the empty commit once the write has succeeded, and asks for it to be applied at once, which 0.9.2 allows. Another commit at the end of every transaction was the alternative, but the row would have been doubled until the action ended. The fix costs nothing. Its test is "a finished insert gives way to the real row while an action is under way".

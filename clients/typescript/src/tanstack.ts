@@ -1,13 +1,13 @@
 // Collections of TanStack DB that follow queries, and change together. docs/adapters.md is the manual.
 
-import type { BaseCollectionConfig, CollectionConfig, SyncConfig } from "@tanstack/db"
+import type { BaseCollectionConfig, CollectionConfig, SyncConfig, Transaction } from "@tanstack/db"
 import type { Client, NamedQuery, Narrowing, ProxiedQuery, Row, TableQuery } from "./api.js"
 import type { LiveClient } from "./client.js"
 import { Copy } from "./tanstack/copy.js"
 import { Demands } from "./tanstack/demands.js"
 import { governEffects } from "./tanstack/effects.js"
 import { groupOf } from "./tanstack/group.js"
-import type { Key } from "./tanstack/internals.js"
+import { checkCopy, type Key } from "./tanstack/internals.js"
 import { adopt, governLiveQueries } from "./tanstack/live-queries.js"
 
 export interface SharedviewCollectionConfig<T extends object, TKey extends Key>
@@ -50,6 +50,7 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
       : client.query<T>({ patience, ...what })
   const copies = new WeakMap<object, Copy<T, TKey>>()
   const sync: SyncConfig<T, TKey>["sync"] = (target) => {
+    checkCopy(target.collection)
     const group = groupOf(client)
     adopt(target.collection, { holds: group.holds, patience, mayRecover: () => copy.mayRecover })
     const demands = new Demands(client, open, isOnDemand, group.holds)
@@ -66,10 +67,13 @@ export function sharedviewCollectionOptions<T extends object = Row, TKey extends
   for (const name of ["onInsert", "onUpdate", "onDelete"] as const) {
     const handler = options[name]
     if (!handler) continue
-    options[name] = async (write: { collection: object }) => {
-      const result = await handler(write as never)
-      copies.get(write.collection)?.endGuess()
-      return result
+    options[name] = async (write: { collection: object; transaction: Pick<Transaction<T>, "isPersisted"> }) => {
+      // The app hears of a failure from the same promise.
+      write.transaction.isPersisted.promise.then(
+        () => copies.get(write.collection)?.endGuess(),
+        () => {},
+      )
+      return handler(write as never)
     }
   }
   // With any other order of strings, which timestamps are too, TanStack DB follows a page by asking for every row.

@@ -3,7 +3,7 @@
 import type { Snapshot } from "../api.js"
 import type { RowKey } from "../delta.js"
 import type { Condition, Demands } from "./demands.js"
-import { type Key, keepingStatus, loadAgain, type Target } from "./internals.js"
+import { commitNow, dropEndedGuesses, type Key, loadAgain, type Target } from "./internals.js"
 import { statusOf } from "./supply.js"
 
 const isSame = (a: readonly unknown[], b: readonly unknown[]) =>
@@ -55,18 +55,12 @@ export class Copy<T extends object, TKey extends Key> {
     const changed = [...after].filter(([key, value]) => before.get(key) !== value)
     if (gone.length + changed.length === 0) return
     onChange(gone.length > 0)
-    const { begin, write, truncate, commit } = this.target
+    const { begin, write } = this.target
     begin()
     for (const key of gone) write({ type: "delete", key })
     for (const [key, value] of changed) write({ type: before.has(key) ? "update" : "insert", value })
-    if (commit() !== true) {
-      // A collection holds changes back while one of its writes is in flight, and the others would go on without it. Only
-      // replacing all its rows takes effect at once.
-      begin()
-      truncate()
-      for (const value of after.values()) write({ type: "insert", value })
-      keepingStatus(this.target.collection, commit)
-    }
+    // The other collections would go on without it.
+    commitNow(this.target, after.values())
   }
 
   /** A request is answered only once the collection has its rows. */
@@ -84,10 +78,9 @@ export class Copy<T extends object, TKey extends Key> {
     else markReady()
   }
 
-  /** TanStack DB 0.9 keeps the guess of its own write until the next commit. This one waits for the write to end. */
+  /** It is called when one of TanStack DB's own writes has succeeded. */
   endGuess(): void {
-    this.target.begin()
-    this.target.commit()
+    if (this.target.collection.status !== "cleaned-up") dropEndedGuesses(this.target)
   }
 
   #snapshotsIn({ isLoading }: Condition): Snapshot<T>[] {

@@ -8,13 +8,14 @@ import type { LoadSubsetOptions } from "@tanstack/db"
 import type { Client, Narrowing, Query, Snapshot } from "../api.js"
 import type { LiveClient } from "../client.js"
 import type { Column } from "../delta.js"
-import type { LiveQuery } from "../query.js"
+import type { ClientParts } from "../parts.js"
 import { reader } from "../values.js"
 import { noteRequest } from "./effects.js"
 import type { Hold, Holds } from "./holds.js"
 import { isForJoin } from "./internals.js"
+import { Source } from "./source.js"
 import { type Need, needOf } from "./sql.js"
-import { isReady, Supply, statusOf } from "./supply.js"
+import { Supply, statusOf } from "./supply.js"
 import { Field } from "./values.js"
 
 interface Demand<T> {
@@ -38,13 +39,13 @@ export interface Condition {
 
 export class Demands<T> {
   /** All of an eager collection's rows. On demand it has none, and tells only the status and the columns. */
-  readonly #base: Query<T> & Pick<LiveQuery, "patience">
+  readonly #base: Source<T>
   /** It is called whenever anything may have changed, and must call `answer` once the rows have been copied. */
   onChange = (): unknown => this.answer()
   readonly #supplies = new Map<string, Supply<T>>()
   readonly #demands = new Map<LoadSubsetOptions, Demand<T>>()
   readonly #subscriptions = new WeakSet<object>()
-  readonly #unserved = new WeakSet<Query<T>>()
+  readonly #unserved = new WeakSet<Source<T>>()
   #fields?: readonly Field[]
   #revision = 0
   #isArranging = false
@@ -56,7 +57,7 @@ export class Demands<T> {
     isOnDemand: boolean,
     private readonly holds?: Holds,
   ) {
-    this.#base = open(isOnDemand ? { where: "false" } : undefined) as Query<T> & LiveQuery
+    this.#base = new Source(open(isOnDemand ? { where: "false" } : undefined), this.#parts)
     this.#base.subscribe(() => {
       this.#fields = undefined
       this.#update()
@@ -64,7 +65,7 @@ export class Demands<T> {
   }
 
   get snapshots(): Snapshot<T>[] {
-    return this.#queries.filter(isReady).map(({ snapshot }) => snapshot)
+    return this.#queries.filter(({ isReady }) => isReady).map(({ snapshot }) => snapshot)
   }
 
   /** Some item differs whenever `snapshots`, `condition` or the work of `answer` may. */
@@ -73,8 +74,7 @@ export class Demands<T> {
   }
 
   get condition(): Condition {
-    if (!isReady(this.#base))
-      return { isLoading: true, error: this.#base.status === "error" ? this.#base.error : undefined }
+    if (!this.#base.isReady) return { isLoading: true, error: this.#base.error }
     let isLoading = false
     for (const [, demand, outcome] of this.#outcomes()) {
       if (outcome instanceof Error && !isRefusable(demand, outcome)) return { isLoading: true, error: outcome }
@@ -141,14 +141,18 @@ export class Demands<T> {
     for (const supply of this.#supplies.values()) supply.close()
   }
 
-  get #queries(): Query<T>[] {
+  get #parts(): ClientParts {
+    return (this.client as LiveClient).parts()
+  }
+
+  get #queries(): Source<T>[] {
     return [this.#base, ...[...this.#supplies.values()].flatMap(({ queries }) => queries)]
   }
 
   /** Whether each request's rows are loaded, or else why they have been refused. */
   #outcomes(): [LoadSubsetOptions, Demand<T>, boolean | Error][] {
     const surveys = new Map(Array.from(this.#supplies.values(), (supply) => [supply, supply.survey()]))
-    const isKnown = isReady(this.#base)
+    const isKnown = this.#base.isReady
     return Array.from(this.#demands, ([request, demand]) => {
       const { plan } = demand
       return [
@@ -210,7 +214,7 @@ export class Demands<T> {
         this.#demands.delete(request)
         continue
       }
-      if (isReady(this.#base)) demand.plan ??= this.#plan(request, demand)
+      if (this.#base.isReady) demand.plan ??= this.#plan(request, demand)
       else if (demand.plan instanceof Error) demand.plan = undefined
       if (!demand.plan || demand.plan instanceof Error) continue
       const { supply, need } = demand.plan
@@ -226,7 +230,7 @@ export class Demands<T> {
 
   #plan(request: LoadSubsetOptions, { isFirst, isJoin }: Demand<T>): Demand<T>["plan"] {
     const base = this.#base
-    const { raw, parsers = {} } = (this.client as LiveClient).parts().options
+    const { raw, parsers = {} } = this.#parts.options
     const parse = (column: Column, text: string) =>
       reader([column], raw ? undefined : parsers)({ [column.name]: text })[column.name]
     this.#fields ??= this.client
@@ -244,13 +248,13 @@ export class Demands<T> {
     }
   }
 
-  #follow(narrowing: Narrowing): Query<T> {
-    const query = this.open(narrowing)
-    let wasReady = isReady(query)
+  #follow(narrowing: Narrowing): Source<T> {
+    const query = new Source(this.open(narrowing), this.#parts)
+    let wasReady = query.isReady
     if (!wasReady) this.#unserved.add(query)
     query.subscribe(() => {
-      const hasOnlyOtherRows = wasReady && isReady(query)
-      wasReady = isReady(query)
+      const hasOnlyOtherRows = wasReady && query.isReady
+      wasReady = query.isReady
       if (wasReady) this.#unserved.delete(query)
       if (hasOnlyOtherRows) this.onChange()
       else this.#update()

@@ -34,6 +34,8 @@ export interface EffectSupervisor {
   subscribed(source: Collection, subscription: Subscription, schedule: () => void): void
   /** Whether the effect is to hear nothing of its source's failure, which would end it. */
   outlasts(source: Collection): boolean
+  /** Whether one of the sources so far reads our collections. */
+  readonly isOurs: boolean
 }
 
 /** The `output` is the graph's last operator. */
@@ -52,6 +54,18 @@ function insertGate(graph: Graph, output: Operator, gate: Gate): void {
     if (!pendingWork()) released = gate.release()
     do graph.step()
     while (pendingWork())
+  }
+}
+
+/** If its query throws, the effect ends. TanStack DB would drop the runs of all the live queries that come after it. */
+function endOnThrow(graph: Graph, end: (error: unknown) => void): void {
+  const run = graph.run.bind(graph)
+  graph.run = () => {
+    try {
+      run()
+    } catch (error) {
+      end(error)
+    }
   }
 }
 
@@ -117,6 +131,7 @@ export function superviseEffects(supervise: (insert: (gate: Gate) => void) => Ef
     const { supervisor } = effect
     const subscription = apart(false, () => subscribeChanges.call(this, listener, options))
     supervisor.subscribed(this, subscription, () => listener([]))
+    if (supervisor.isOurs) endOnThrow(effect.graph, (error) => options.onLoadSubsetError!({ error } as never))
     filterNextListener(this, (status) => status !== "error" || !supervisor.outlasts(this))
     return subscription
   }

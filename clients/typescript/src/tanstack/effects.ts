@@ -52,9 +52,13 @@ class Effect implements EffectSupervisor, Gate {
     this.schedule = schedule
     effects.set(subscription, this)
     subscription.once("unsubscribed", source.on("status:change", this.wake))
-    if (this.#isGated || this.#sources.length < 2 || !this.#sources.some(isOurs)) return
+    if (this.#isGated || this.#sources.length < 2 || !this.isOurs) return
     this.#isGated = true
     this.insert(this)
+  }
+
+  get isOurs(): boolean {
+    return this.#sources.some(isOurs)
   }
 
   outlasts(source: Collection): boolean {

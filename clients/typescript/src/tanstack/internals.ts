@@ -2,6 +2,7 @@
 
 import {
   type Collection,
+  CollectionImpl,
   createCollection,
   createLiveQueryCollection,
   type LoadSubsetOptions,
@@ -16,6 +17,14 @@ export type Target<T extends object, TKey extends Key> = Parameters<SyncConfig<T
 export function isForJoin({ where, subscription }: LoadSubsetOptions): boolean {
   const { options } = (subscription ?? {}) as { options?: { whereExpression?: unknown } }
   return Boolean(options && where && where !== options.whereExpression && isList(termsOf(where).at(-1)!))
+}
+
+/** The adapter changes the classes of the copy that it imports, and has no hold on another's. */
+export function checkCopy(collection: object): void {
+  if (collection instanceof CollectionImpl) return
+  throw new Error(
+    "the app has two copies of @tanstack/db, so its live queries could not be exact: install the version that `npm ls @tanstack/db` shows under its other packages",
+  )
 }
 
 const overrides = new WeakMap<object, Record<string, number>>()
@@ -54,13 +63,29 @@ export function loadAgain(collection: object): void {
 }
 
 /** Runs a commit that truncates the collection, which would also make it ready. */
-export function keepingStatus(collection: object, commit: () => unknown): void {
+function keepingStatus(collection: object, commit: () => unknown): void {
   const end = override((collection as Collection)._lifecycle, "markReady", () => () => {})
   try {
     commit()
   } finally {
     end()
   }
+}
+
+/** A collection holds a commit back while one of its writes is in flight. Only replacing all its rows takes effect at once. */
+export function commitNow<T extends object, TKey extends Key>(target: Target<T, TKey>, rows: Iterable<T>): void {
+  const { begin, write, truncate, commit, collection } = target
+  if (commit() === true) return
+  begin()
+  truncate()
+  for (const value of rows) write({ type: "insert", value })
+  keepingStatus(collection, commit)
+}
+
+/** TanStack DB 0.9 keeps the guess of a write that has ended until its next commit, which other writes would hold back. */
+export function dropEndedGuesses({ begin, commit }: Pick<Target<object, Key>, "begin" | "commit">): void {
+  ;(begin as (options: { immediate: true }) => void)({ immediate: true })
+  commit()
 }
 
 /** The loading of some rows for a list. */
@@ -128,7 +153,7 @@ export interface Supervisor {
 }
 
 /** TanStack DB tells a collection nothing of its live queries, so this wraps the method that makes every one of them. */
-export function superviseLiveQueries(supervise: (builder: Builder, collection: Collection) => Supervisor): void {
+export function superviseLiveQueries(supervise: (builder: Builder, target: Target<object, Key>) => Supervisor): void {
   const source = createCollection<object, number>({ getKey: () => 0, sync: { sync() {} } })
   const sample = builderOf(createLiveQueryCollection((q) => q.from({ source })))
   const shared: Builder = Object.getPrototypeOf(sample ?? {})
@@ -161,7 +186,7 @@ export function superviseLiveQueries(supervise: (builder: Builder, collection: C
       own.run(() => run(...given))
     }
     config.sync.sync = (target) => {
-      const [own, { markReady }] = [supervise(this, target.collection as unknown as Collection), target]
+      const [own, { markReady }] = [supervise(this, target), target]
       supervisor = own
       target.markReady = () => own.becomeReady(markReady)
       try {

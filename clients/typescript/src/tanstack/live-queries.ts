@@ -2,7 +2,7 @@
 //
 // Left alone, it is ready for good once it has been, takes no changes while a source has failed, and publishes whatever
 // the live queries that it reads are waiting for. So it could be ready with rows that Postgres never had, or keep revoked
-// ones. Live queries that read none of our collections are not affected.
+// ones. If it threw, the others would miss that commit. Live queries that read none of our collections are not affected.
 
 import type { Collection } from "@tanstack/db"
 import type { Timer } from "../timing.js"
@@ -11,14 +11,18 @@ import { after } from "./holds.js"
 import {
   type Builder,
   builderOf,
+  commitNow,
   isFilteringByJoin,
+  type Key,
   type Load,
   loadAgain,
   type Supervisor,
   sourcesOf,
   superviseLiveQueries,
+  type Target,
   withoutPartners,
 } from "./internals.js"
+import { errorOf } from "./source.js"
 
 /** What live queries must know of a collection that their rows come from. */
 export interface Origin {
@@ -69,6 +73,16 @@ function childrenOf(values: readonly unknown[]): Collection[] {
   })
 }
 
+/** A listener's error is only logged. It comes once the change has been made, whereas any other error comes `again`. */
+function despiteListeners(change: () => void, again?: () => void): void {
+  try {
+    change()
+  } catch (error) {
+    again?.()
+    console.error(error)
+  }
+}
+
 class Publisher implements Supervisor {
   /** How many changes the live query had worked out when it last published. */
   #published = 0
@@ -92,17 +106,22 @@ class Publisher implements Supervisor {
   #isIncomplete = false
   #isRunning = false
   #isClosed = false
+  /** It can take no more changes, and has no rows. */
+  #hasFailed = false
+  private readonly collection: Collection
   readonly #loadingChildren = new Set<Collection>()
   readonly #ends: (() => void)[]
 
   constructor(
     private readonly builder: Builder,
-    private readonly collection: Collection,
+    private readonly target: Target<object, Key>,
   ) {
-    publishers.set(collection, this)
+    this.collection = target.collection as unknown as Collection
+    publishers.set(this.collection, this)
     this.#ends = sourcesOf(builder).map((source) =>
       source.on("status:change", ({ status }) => {
-        if (status === "cleaned-up" || originsOf(source).length === 0) return
+        if (originsOf(source).length === 0) return
+        if (status === "cleaned-up") return this.#fail(new Error("a collection that it reads has been cleaned up"))
         if (status === "loading") this.#leaveReady()
         // A live query that has failed and lost its rows does not run again, and its timer would keep Node.js alive.
         if (status === "error") this.#endTimer()
@@ -116,7 +135,7 @@ class Publisher implements Supervisor {
   }
 
   run(run: () => void): void {
-    if (this.#isRunning) return
+    if (this.#isRunning || this.#hasFailed) return
     this.#isRunning = true
     try {
       run()
@@ -125,6 +144,11 @@ class Publisher implements Supervisor {
       // TanStack DB would let it keep revoked rows.
       while (state.graph.pendingWork()) state.graph.run()
       state.flushPendingChanges()
+    } catch (error) {
+      if (!this.#isOurs) throw error
+      // TanStack DB would drop the runs of all the live queries that come after it.
+      console.error(error)
+      this.#fail(errorOf(error))
     } finally {
       this.#isRunning = false
     }
@@ -162,8 +186,8 @@ class Publisher implements Supervisor {
     this.#published = builder.currentSyncState!.messagesCount
     if (this.#isHurried) {
       for (const endWait of this.#pages.values()) endWait()
-      withoutPartners(builder, publish)
-    } else publish()
+      withoutPartners(builder, () => despiteListeners(publish, publish))
+    } else despiteListeners(publish, publish)
     if (isLoading) this.#loadChildren()
     scheduleAll(this.#readers)
   }
@@ -184,15 +208,16 @@ class Publisher implements Supervisor {
   }
 
   becomeReady(markReady: () => void): void {
+    if (this.#hasFailed) return
     if (!this.collection.isReady() && this.#isOurs) {
       const isBehind = this.#hasChanges || this.builder.currentSyncState?.graph.pendingWork()
       if (isBehind || this.#lacksRows || this.#isJoining || this.#pages.size > 0 || this.#isIncomplete) return
     }
-    markReady()
+    despiteListeners(markReady)
     for (const child of this.#loadingChildren) {
       if (!this.collection.isReady()) return
       this.#loadingChildren.delete(child)
-      if (child.status === "loading") child._lifecycle.markReady()
+      if (child.status === "loading") despiteListeners(() => child._lifecycle.markReady())
     }
   }
 
@@ -201,6 +226,24 @@ class Publisher implements Supervisor {
     this.#endTimer()
     stalled.delete(this)
     for (const end of this.#ends) end()
+  }
+
+  /** Its rows could no longer be withdrawn, so they go now. */
+  #fail(error: Error): void {
+    if (this.#hasFailed || this.#isClosed) return
+    this.#hasFailed = true
+    this.#endTimer()
+    const { collection, target } = this
+    const children = childrenOf(collection.toArray)
+    if (collection.status !== "error") target.markError(error)
+    target.begin()
+    for (const key of [...collection.keys()]) target.write({ type: "delete", key })
+    despiteListeners(() => commitNow(target, []))
+    for (const child of children) {
+      origins.set(child, originsOf(collection))
+      child._lifecycle.cleanup()
+    }
+    scheduleAll(this.#readers)
   }
 
   /** The changes may be revocations. */
@@ -246,7 +289,7 @@ class Publisher implements Supervisor {
   /** Returns whether it has yet to publish. The reader is then run again when it has. */
   delays(reader: Reader): boolean {
     // One whose wait has just ended may not have run yet.
-    const isBehind = this.#isOurs && (this.#wasHeld || this.#isHeld)
+    const isBehind = this.#isOurs && !this.#hasFailed && (this.#wasHeld || this.#isHeld)
     if (isBehind) this.#readers.add(reader)
     return isBehind
   }
@@ -270,6 +313,6 @@ let isGoverning = false
 
 /** It must be called before any live query is made of one of our collections. */
 export function governLiveQueries(): void {
-  if (!isGoverning) superviseLiveQueries((builder, collection) => new Publisher(builder, collection))
+  if (!isGoverning) superviseLiveQueries((builder, target) => new Publisher(builder, target))
   isGoverning = true
 }

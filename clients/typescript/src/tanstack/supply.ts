@@ -1,12 +1,13 @@
 // The queries that answer all the requests with one filter and order. Those differ only by their limits, or by their keys.
 
-import type { Narrowing, Query, QueryError } from "../api.js"
+import type { Narrowing, QueryError } from "../api.js"
 import { encode } from "../keys.js"
+import type { Source } from "./source.js"
 import type { Need } from "./sql.js"
 
 /** A part with neither a limit nor keys has every row that passes the filter. */
 interface Part<T> {
-  readonly query: Query<T>
+  readonly query: Source<T>
   readonly limit?: number
   readonly keys?: readonly string[]
 }
@@ -15,8 +16,6 @@ interface Part<T> {
 const MAX_KEY_TEXT = 6000
 /** A client can have 1,000 queries. Rather than take more than this many, a supply loads the rows of every key. */
 const MAX_PARTS = 200
-
-export const isReady = ({ status }: Query<unknown>): boolean => status === "live" || status === "behind"
 
 export const statusOf = (error: Error): number | undefined => (error as QueryError).status
 
@@ -27,10 +26,10 @@ export class Supply<T> {
 
   constructor(
     private readonly choice: Need["choice"],
-    private readonly open: (narrowing: Narrowing) => Query<T>,
+    private readonly open: (narrowing: Narrowing) => Source<T>,
   ) {}
 
-  get queries(): Query<T>[] {
+  get queries(): Source<T>[] {
     return this.#parts.map(({ query }) => query)
   }
 
@@ -42,7 +41,7 @@ export class Supply<T> {
   /** Opens the queries that these needs lack, and closes those that they can do without. */
   arrange(needs: readonly Need[]): void {
     const whole = this.#parts.find(isWhole)
-    if (whole && isReady(whole.query)) this.#keepOnly([this.#smallestWindow()])
+    if (whole?.query.isReady) this.#keepOnly([this.#smallestWindow()])
     else if (this.choice.column) this.#pack(new Set(needs.flatMap(({ keys }) => keys!)))
     else if (this.choice.orderBy) this.#grow(Math.max(...needs.map(({ limit }) => limit!)))
     else this.widen()
@@ -51,10 +50,10 @@ export class Supply<T> {
 
   /** Returns a function that says whether a need's rows are loaded now, or else why they have been refused. */
   survey(): (need: Need) => boolean | Error {
-    const isLoaded = coverageOf(this.#parts.filter(({ query }) => isReady(query)))
-    const refused = this.queries.find(({ status }) => status === "error")
+    const isLoaded = coverageOf(this.#parts.filter(({ query }) => query.isReady))
+    const refused = this.queries.find(({ error }) => error)
     if (!refused || (this.#hasOutgrown() && !this.#parts.some(isWhole))) return isLoaded
-    const mayLoad = coverageOf(this.#parts.filter(({ query }) => query.status !== "error"))
+    const mayLoad = coverageOf(this.#parts.filter(({ query }) => !query.error))
     return (need) => (mayLoad(need) ? isLoaded(need) : refused.error!)
   }
 
@@ -65,7 +64,7 @@ export class Supply<T> {
   /** A larger window downloads only its new rows. One that is larger than the engine allows gives way to all the rows. */
   #grow(limit: number): void {
     const windows = this.#parts.filter((part) => part.limit)
-    const [largest, loaded] = [windows[0], windows.find(({ query }) => isReady(query))]
+    const [largest, loaded] = [windows[0], windows.find(({ query }) => query.isReady)]
     if (this.#hasOutgrown()) this.widen()
     this.#keepOnly([largest, loaded, this.#smallestWindow()])
     if (limit > (largest?.limit ?? 0)) this.#add({ limit })
@@ -73,7 +72,7 @@ export class Supply<T> {
 
   #hasOutgrown(): boolean {
     const [largest, ...others] = this.#parts.filter(({ limit }) => limit).map(({ query }) => query)
-    return largest?.status === "error" && statusOf(largest.error!) === 400 && others.some(isReady)
+    return !!largest?.error && statusOf(largest.error) === 400 && others.some(({ isReady }) => isReady)
   }
 
   /** It is what the app asks for after a reload, so it stays open for the store. */
@@ -86,7 +85,7 @@ export class Supply<T> {
     const packs = this.#parts.filter(({ keys }) => keys)
     // A key belongs to the newest part that has loaded it, so no row leaves while its next part is on the way.
     const loaded = packs.filter(
-      ({ query, keys }) => isReady(query) && keys!.filter((key) => missing.delete(key)).length > 0,
+      ({ query, keys }) => query.isReady && keys!.filter((key) => missing.delete(key)).length > 0,
     )
     const coming = packs.filter(({ keys }) => keys!.filter((key) => missing.delete(key)).length > 0)
     this.#keepOnly([...loaded, ...coming])

@@ -47,6 +47,10 @@ const shows = (live: Live, text: string) =>
     () => shown(live) === text,
   )
 
+function fail(message: string): never {
+  throw new Error(message)
+}
+
 export const REFILL =
   "CREATE TEMP TABLE kept ON COMMIT DROP AS TABLE cards; TRUNCATE cards; INSERT INTO cards TABLE kept"
 
@@ -842,6 +846,106 @@ export function testCollections(version: string): void {
           await cards.update(5000, (card) => Object.assign(card, { title })).isPersisted.promise
           await until("the guess has gone", () => top.status === "ready" && top.get(5000)?.title === "real")
         }
+      })
+    }
+
+    test("a finished insert gives way to the real row while an action is under way", async (t) => {
+      t.after(removeBoards)
+      await addBoard(5000)
+      const { cards, list } = app(t, "4", {
+        syncMode: "eager",
+        async onInsert() {
+          await source.query("INSERT INTO cards VALUES (5001, 5000)")
+          await until("it has come", () => cards.has(5001))
+        },
+      })
+      const top = list(5)
+      await Promise.all([top.preload(), catchUp(cards)])
+      const insert = cards.insert({ id: -1 })
+      const action = db.createOptimisticAction({
+        onMutate: () => void cards.update(5000, (card) => Object.assign(card, { title: "guess" })),
+        async mutationFn() {
+          await insert.isPersisted.promise
+          await source.query("UPDATE cards SET title = 'real' WHERE id = 5001")
+          await until("it has come", () => cards.get(5001)?.title === "real")
+        },
+      })
+      await action(undefined).isPersisted.promise
+      await setImmediate()
+      assert.equal(shown(top), "ready 5000,5001")
+    })
+
+    test("a collection of another copy of TanStack DB is refused", async (t) => {
+      const other = Object.values(tanstacks).find((it) => it !== db)!
+      const { client } = app(t, "1")
+      const options = db.sharedviewCollectionOptions<Item, number>({ client, query: "cards", getKey: ({ id }) => id })
+      await assert.rejects(async () => other.createCollection(options).preload(), /two copies of @tanstack\/db/)
+    })
+
+    for (const syncMode of ["eager", "on-demand"] as const) {
+      test(`a live query or an effect that throws ends alone, and keeps no rows, when ${syncMode}`, async (t) => {
+        t.mock.method(console, "error", () => {})
+        t.after(removeBoards)
+        await Promise.all([addBoard(5000), addBoard(5001)])
+        const { all, boards, cards, found, join, signIn } = app(t, "4", { ...INDEXED, syncMode })
+        const check = ({ id, code }: Item) => (code === "bad" ? fail("the app's own mistake") : id)
+        const selecting = db.createLiveQueryCollection(() => all.fn.select(({ card }) => ({ id: check(card) })))
+        const keyed = db.createLiveQueryCollection({ query: () => all, getKey: check })
+        const parents = db.createLiveQueryCollection((q) =>
+          all.fn
+            .where(({ card }) => check(card) > 0)
+            .select(({ card }) => ({
+              id: card.id,
+              boards: q.from({ board: boards }).where(({ board }) => db.eq(board.id, card.board)),
+            })),
+        )
+        const second = db.createLiveQueryCollection((q) => q.from({ selecting }))
+        await Promise.all([selecting.preload(), keyed.preload(), parents.preload(), second.preload(), catchUp(cards)])
+        await shows(parents, "ready 5000,5001")
+        const child = parents.toArray[0]!.boards as unknown as typeof boards
+        const ofChild = db.createLiveQueryCollection((q) => q.from({ child }))
+        const errors: Error[] = []
+        const effect = db.createEffect({
+          query: () => all.fn.select(({ card }) => ({ id: check(card) })),
+          onSourceError: (error) => errors.push(error),
+        })
+        const some = found(({ card }) => db.gt(card.id, 0))
+        const others = [some, join()]
+        await Promise.all([ofChild.preload(), ...others.map((live) => shows(live, "ready 5000,5001"))])
+        some.subscribeChanges(() => fail("a listener's mistake"))
+
+        await source.query("UPDATE cards SET code = 'bad' WHERE id = 5000; DELETE FROM boards WHERE id = 5001")
+        await until("it has come", () => !boards.has(5001))
+        await setImmediate()
+        const failed = [selecting, keyed, parents, second, ofChild]
+        assert.deepEqual(others.map(shown), ["ready 5000", "ready 5000"])
+        assert.deepEqual([...failed.map(shown), child.size], [...failed.map(() => "error "), 0])
+        assert.deepEqual([effect.disposed, `${errors.map(({ message }) => message)}`], [true, "the app's own mistake"])
+
+        await signIn(undefined)
+        await Promise.all(others.map((live) => shows(live, "error ")))
+        await signIn("2")
+        await Promise.all(others.map((live) => shows(live, "ready 4")))
+        assert.deepEqual(new Set(failed.map(shown)), new Set(["error "]))
+      })
+
+      test(`a value that cannot be parsed fails only its collection, until it has gone, when ${syncMode}`, async (t) => {
+        t.mock.method(console, "error", () => {})
+        t.after(removeBoards)
+        await Promise.all([addBoard(5000), addBoard(5001)])
+        const parsers = { timestamptz: (text: string) => new Date(text).toISOString() }
+        const { boards, cards, found } = app(t, "4", { ...INDEXED, syncMode }, { parsers })
+        const [mine, others] = [
+          found(({ card }) => db.gt(card.id, 0)),
+          db.createLiveQueryCollection((q) => q.from({ boards })),
+        ]
+        await Promise.all([others.preload(), catchUp(cards), shows(mine, "ready 5000,5001")])
+        await source.query("UPDATE cards SET at = 'infinity' WHERE id = 5000")
+        await Promise.all([shows(cards, "error "), shows(mine, "error ")])
+        await source.query("DELETE FROM boards WHERE id = 5001")
+        await shows(others, "ready 5000")
+        await source.query("UPDATE cards SET at = NULL WHERE id = 5000")
+        await shows(mine, "ready 5000")
       })
     }
 
