@@ -13,17 +13,17 @@ use crate::reach::{Reach, constants, roots};
 use crate::routing::Router;
 
 /// So many of a view's values, or of a value's holders, stand for all of them.
-const SAMPLE: usize = 512;
+const SAMPLE: usize = 256;
 
 impl Engine {
-    /// The sum of `weigh` over the groups by which rows are routed to a subscription during a span, each with its number of readers.
-    /// Routing takes the cheapest of a plan's routes, and so does this. It is `None` if the subscription's views are not loaded.
-    pub fn weigh_audience(
+    /// Whether the groups by which rows are routed to a subscription during a span weigh more than so much. Each is weighed with its
+    /// number of readers. It is `None` if the subscription's views are not loaded.
+    pub fn audience_exceeds(
         &self,
         id: SubscriptionId,
-        span: Span,
+        (span, most): (Span, usize),
         weigh: impl Fn(Group, usize) -> usize,
-    ) -> Option<usize> {
+    ) -> Option<bool> {
         let Reader { views, plan, params } = self.reader(id)?;
         let reach = Reach::walk(views, plan, roots(plan, params).collect(), span);
         reach.missing.is_empty().then_some(())?;
@@ -42,7 +42,10 @@ impl Engine {
             let sums = reached.map(|it| sampled_sum(it.values.len(), it.keys_during(span).map(&mut of_key)));
             sums.fold(0, usize::saturating_add)
         };
-        plan.routes().iter().map(|route| route.iter().map(&mut of_path).fold(0, usize::saturating_add)).min()
+        // Routing takes the cheapest route. Those by a subscription's own keys are the likeliest, and the quickest to weigh.
+        let mut routes = Vec::from_iter(plan.routes());
+        routes.sort_by_key(|route| route.iter().any(|path| matches!(plan.path(*path).keys, Keys::Values(_))));
+        Some(routes.iter().all(|route| route.iter().map(&mut of_path).fold(0, usize::saturating_add) > most))
     }
 }
 

@@ -55,12 +55,12 @@ impl Host {
         if scope.team.is_large() {
             return true;
         }
-        let Some((users, repeated_rows)) = self.repeated_rows(scope, span) else { return false };
+        let users = users_of(scope);
+        let Some(is_large) = self.repeats_many_rows(scope, users, span) else { return false };
         if scope.team.weighed_with.swap(users.try_into().unwrap_or(u32::MAX), Relaxed) == 0 {
             self.teams.to_weigh.lock().push_back((Arc::downgrade(scope), name));
         }
-        let is_large = self.node.config.tuning.repeated_rows.is_exceeded_by(repeated_rows);
-        if is_large {
+        if self.node.config.tuning.repeated_rows.count(is_large) {
             scope.team.is_large.store(true, Relaxed);
             self.audiences.note_large(name, LARGE_TEAM);
             self.teams.end_when_unused(scope);
@@ -68,9 +68,9 @@ impl Host {
         is_large
     }
 
-    /// The scope's users, and how often its rows would be tested for a second user or a later one if all were written.
-    fn repeated_rows(&self, scope: &Shared, span: Option<Span>) -> Option<(usize, usize)> {
-        let (users, cache, state) = (users_of(scope), self.node.gateway.rows(), self.node.state.read());
+    /// It counts how often the scope's rows would be tested for a second user or a later one, if all were written.
+    fn repeats_many_rows(&self, scope: &Shared, users: usize, span: Option<Span>) -> Option<bool> {
+        let (cache, state) = (self.node.gateway.rows(), self.node.state.read());
         scope.is_open().ok()?;
         let (now, mean) = (state.engine.mark().frontier(), scope.plan.expected_group_rows().unwrap_or(1));
         let of_group = |group, readers: usize| match readers.saturating_mul(users) - 1 {
@@ -78,7 +78,7 @@ impl Host {
             others => others.saturating_mul(cache.size_of(&group).unwrap_or(mean as usize)),
         };
         let span = span.unwrap_or(Span { after: now, through: now });
-        Some((users, state.engine.weigh_audience(scope.id, span, of_group)?))
+        state.engine.audience_exceeds(scope.id, (span, self.node.config.tuning.repeated_rows.get()), of_group)
     }
 
     fn weigh_next(&self) {

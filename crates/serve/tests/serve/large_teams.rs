@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use sv_engine::{Threshold, Tuning};
+use sv_engine::{LATEST, Threshold, Tuning};
+use sv_fixtures::Metric;
 use sv_limits::Account;
 use sv_model::Position;
-use sv_query::{ReplicaMode, Shape};
+use sv_query::{Grouping, ReplicaMode, Shape};
 use sv_serve::{Channel, Config, Feed, Operation, Refusal, Serve, Update};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -280,4 +281,30 @@ async fn a_window_over_many_groups_keeps_only_the_keys_of_its_last_rows() {
             Ok(vec![(Operation::Delete, -1), (Operation::Insert, 999)])
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "each member decides each row")]
+async fn known_issue_an_import_costs_each_member_of_a_team_who_counts_it() {
+    let mut costs = Vec::new();
+    for members in [8, 32] {
+        let (world, work) = (team_with(ROWS), Metric::named("sharedview_engine_work_total"));
+        let _recorder = metrics::set_default_local_recorder(&work);
+        world.commit((0..members).map(join));
+        let (serve, mut feeds) = (world.serve(config()).await, Vec::new());
+        for user in 0..members {
+            let grouping = Grouping::new(None, Some("count(*)"), None).unwrap();
+            let filter = format!("{} NARROWED BY assignee + 0 >= 0", visible_to(user));
+            let count = serve.subscribe(&Shape { grouping, ..shape("tasks", &filter) }).await.unwrap();
+            feeds.push(count.follow_to_send(count.first_sync(LATEST, None).await.unwrap().at));
+            while !feeds.last_mut().unwrap().next().await.unwrap().current {}
+        }
+        let before = work.count();
+        let end = world.commit((ROWS..20 * ROWS).map(|task| put(TASKS, task, task % 10, 0)));
+        for feed in &mut feeds {
+            while feed.next().await.unwrap().through < Some(end) {}
+        }
+        costs.push(work.count() - before);
+    }
+    assert!(costs[1] < 2 * costs[0], "each member decides each row: {costs:?}");
 }
