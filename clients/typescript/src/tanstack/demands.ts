@@ -8,6 +8,7 @@ import type { LoadSubsetOptions } from "@tanstack/db"
 import type { Client, Narrowing, Query, Snapshot } from "../api.js"
 import type { LiveClient } from "../client.js"
 import type { Column } from "../delta.js"
+import { parametersOf } from "../keys.js"
 import type { ClientParts } from "../parts.js"
 import { reader } from "../values.js"
 import { noteRequest } from "./effects.js"
@@ -15,7 +16,7 @@ import type { Hold, Holds } from "./holds.js"
 import { isForJoin } from "./internals.js"
 import { Source } from "./source.js"
 import { type Need, needOf } from "./sql.js"
-import { Supply, statusOf } from "./supply.js"
+import { type Filter, Supply, statusOf } from "./supply.js"
 import { Field } from "./values.js"
 
 interface Demand<T> {
@@ -240,7 +241,13 @@ export class Demands<T> {
     try {
       const need = needOf(request, this.#fields, { isFirst, isJoin })
       const name = JSON.stringify(need.choice)
-      const supply = this.#supplies.get(name) ?? new Supply(need.choice, (narrowing) => this.#follow(narrowing))
+      const supply: Supply<T> =
+        this.#supplies.get(name) ??
+        new Supply(
+          need.choice,
+          (narrowing) => this.#follow(narrowing, supply),
+          () => this.#held(),
+        )
       this.#supplies.set(name, supply)
       return { need, supply }
     } catch (error) {
@@ -248,7 +255,19 @@ export class Demands<T> {
     }
   }
 
-  #follow(narrowing: Narrowing): Source<T> {
+  #held(): Filter[] {
+    const { core } = this.#parts
+    // Its key ends with its filter, after the shape and the `params` that all its queries share.
+    const start = this.#base.key.replace(/where=false$/, "")
+    return [...core.state.results.keys()].flatMap((key) => {
+      if (!(key.startsWith(start) || key === start.slice(0, -1)) || core.status(key) !== "behind") return []
+      const [where, ...values] = parametersOf(`?${key.slice(start.length)}`)
+      const isFilter = (where?.[0] ?? "where") === "where" && values.every(([name]) => name.startsWith("params["))
+      return isFilter ? { where: where?.[1], values: values.map(([, value]) => value) } : []
+    })
+  }
+
+  #follow(narrowing: Narrowing, supply: Supply<T>): Source<T> {
     const query = new Source(this.open(narrowing), this.#parts)
     let wasReady = query.isReady
     if (!wasReady) this.#unserved.add(query)
@@ -256,7 +275,7 @@ export class Demands<T> {
       const hasOnlyOtherRows = wasReady && query.isReady
       wasReady = query.isReady
       if (wasReady) this.#unserved.delete(query)
-      if (hasOnlyOtherRows) this.onChange()
+      if (hasOnlyOtherRows && !supply.isShort) this.onChange()
       else this.#update()
     })
     return query

@@ -5,6 +5,7 @@ import {
   CollectionImpl,
   createCollection,
   createLiveQueryCollection,
+  LoadSubsetOperationAbortedError,
   type LoadSubsetOptions,
   type SyncConfig,
 } from "@tanstack/db"
@@ -112,6 +113,9 @@ export interface Builder {
   hasActiveWindowOperation(): boolean
   hasPendingSourceRecovery(): boolean
   hasPendingJoinedWork?(sourceId: string): boolean
+  getGraphInputRevision?(): number
+  settleDemand(plan: string, generation: number): void
+  failDemand(plan: string, generation: number, error: unknown): void
 }
 
 /** Only a live query has one. */
@@ -138,6 +142,18 @@ export function withoutPartners(builder: Builder, publish: () => void): void {
     publish()
   } finally {
     for (const end of ends) end()
+  }
+}
+
+/** Avoids two faults that TanStack DB 0.15 has when a list is answered at once, while its partners are still on their way. */
+export function mendJoins(builder: Builder): void {
+  const { getGraphInputRevision, failDemand } = Object.getPrototypeOf(builder) as Builder
+  // For as long as this number stays the same, it would try the list's next step again and again. The partners resume it.
+  builder.getGraphInputRevision = () => (isFilteringByJoin(builder) ? Number.NaN : getGraphInputRevision!.call(builder))
+  // It aborts a request for partners once another has loaded all that it needs, and would take that for a failure.
+  builder.failDemand = (plan, generation, error) => {
+    if (error instanceof LoadSubsetOperationAbortedError) builder.settleDemand(plan, generation)
+    else failDemand.call(builder, plan, generation, error)
   }
 }
 

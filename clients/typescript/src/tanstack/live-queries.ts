@@ -16,6 +16,7 @@ import {
   type Key,
   type Load,
   loadAgain,
+  mendJoins,
   type Supervisor,
   sourcesOf,
   superviseLiveQueries,
@@ -118,6 +119,7 @@ class Publisher implements Supervisor {
   ) {
     this.collection = target.collection as unknown as Collection
     publishers.set(this.collection, this)
+    if (this.#isOurs) mendJoins(builder)
     this.#ends = sourcesOf(builder).map((source) =>
       source.on("status:change", ({ status }) => {
         if (originsOf(source).length === 0) return

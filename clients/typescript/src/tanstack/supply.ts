@@ -2,6 +2,8 @@
 
 import type { Narrowing, QueryError } from "../api.js"
 import { encode } from "../keys.js"
+import { print, reader } from "../values.js"
+import type { Page } from "./pages.js"
 import type { Source } from "./source.js"
 import type { Need } from "./sql.js"
 
@@ -11,6 +13,10 @@ interface Part<T> {
   readonly limit?: number
   readonly keys?: readonly string[]
 }
+
+export type Filter = Pick<Need["choice"], "where" | "values">
+
+const readList = reader([{ name: "list", type: "text", isArray: true }], {})
 
 /** How many characters of a URL the keys of one query may take. Many proxies refuse a URL of over 8 KB. */
 const MAX_KEY_TEXT = 6000
@@ -23,14 +29,23 @@ export class Supply<T> {
   /** The newest comes first. */
   #parts: Part<T>[] = []
   #isWide = false
+  #pages: Page[] = []
 
   constructor(
     private readonly choice: Need["choice"],
     private readonly open: (narrowing: Narrowing) => Source<T>,
+    /** The filters of the shape's queries whose rows the client has while it is not live, as after a reload. */
+    private readonly held: () => Filter[],
   ) {}
 
   get queries(): Source<T>[] {
     return this.#parts.map(({ query }) => query)
+  }
+
+  /** Whether its largest window has loaded, and lacks rows that are needed. */
+  get isShort(): boolean {
+    const [largest] = this.#parts
+    return !!largest?.limit && largest.query.isReady && !this.#pages.every(pagesIn(largest))
   }
 
   /** From the next `arrange` on, it loads every row that passes the filter. */
@@ -43,18 +58,29 @@ export class Supply<T> {
     const whole = this.#parts.find(isWhole)
     if (whole?.query.isReady) this.#keepOnly([this.#smallestWindow()])
     else if (this.choice.column) this.#pack(new Set(needs.flatMap(({ keys }) => keys!)))
-    else if (this.choice.orderBy) this.#grow(Math.max(...needs.map(({ limit }) => limit!)))
+    else if (this.choice.orderBy) this.#grow(needs.map(({ page }) => page!))
     else this.widen()
     if (this.#isWide && !whole) this.#add({})
   }
 
   /** Returns a function that says whether a need's rows are loaded now, or else why they have been refused. */
   survey(): (need: Need) => boolean | Error {
-    const isLoaded = coverageOf(this.#parts.filter(({ query }) => query.isReady))
+    const loaded = this.#parts.filter(({ query }) => query.isReady)
+    const [isCovered, hasPage] = [
+      coverageOf(loaded),
+      loaded.some(isWhole) ? () => true : loaded[0] && pagesIn(loaded[0]),
+    ]
+    const isLoaded = (need: Need) => {
+      const { page } = need
+      if (!isCovered(need)) return false
+      if (page) page.wasLoaded ||= hasPage!(page)
+      return page?.wasLoaded ?? true
+    }
     const refused = this.queries.find(({ error }) => error)
     if (!refused || (this.#hasOutgrown() && !this.#parts.some(isWhole))) return isLoaded
     const mayLoad = coverageOf(this.#parts.filter(({ query }) => !query.error))
-    return (need) => (mayLoad(need) ? isLoaded(need) : refused.error!)
+    const isComing = this.queries.some(({ isReady, error }) => !isReady && !error)
+    return (need) => isLoaded(need) || (isComing && mayLoad(need) ? false : refused.error!)
   }
 
   close(): void {
@@ -62,12 +88,16 @@ export class Supply<T> {
   }
 
   /** A larger window downloads only its new rows. One that is larger than the engine allows gives way to all the rows. */
-  #grow(limit: number): void {
+  #grow(pages: Page[]): void {
+    this.#pages = pages
     const windows = this.#parts.filter((part) => part.limit)
     const [largest, loaded] = [windows[0], windows.find(({ query }) => query.isReady)]
     if (this.#hasOutgrown()) this.widen()
     this.#keepOnly([largest, loaded, this.#smallestWindow()])
+    const limit = Math.max(...pages.map(({ limit }) => limit))
     if (limit > (largest?.limit ?? 0)) this.#add({ limit })
+    // The client may have the rows of a new window already.
+    while (this.isShort) this.#add({ limit: 2 * this.#parts[0]!.limit! })
   }
 
   #hasOutgrown(): boolean {
@@ -89,6 +119,7 @@ export class Supply<T> {
     )
     const coming = packs.filter(({ keys }) => keys!.filter((key) => missing.delete(key)).length > 0)
     this.#keepOnly([...loaded, ...coming])
+    if (missing.size > 0) this.#adopt(missing)
     if (missing.size === 0) return
     // New keys take over the parts that are no larger than they are, so a key is downloaded only a few times.
     const taken = new Set(coming.flatMap(({ keys }) => keys!))
@@ -103,11 +134,30 @@ export class Supply<T> {
     else for (const keys of lists) this.#add({ keys })
   }
 
+  /** The store has the parts that were made as the keys came and went. Their keys are no longer `missing`. */
+  #adopt(missing: Set<string>): void {
+    const isSame = (a: Filter, b: Filter) => a.where === b.where && print(a.values) === print(b.values)
+    const held = this.held()
+    for (const filter of held) {
+      if (filter.where !== this.#filterOf([]).where) continue
+      const keys = readList({ list: filter.values.at(-1) as string }).list as string[]
+      const own = this.#filterOf(keys)
+      if (!isSame(filter, { ...own, values: own.values.map(print) })) continue
+      if (keys.filter((key) => missing.delete(key)).length > 0) this.#add({ keys })
+    }
+    if (missing.size === 0 || !held.some((filter) => isSame(filter, this.choice))) return
+    this.widen()
+    missing.clear()
+  }
+
+  #filterOf(keys?: readonly string[]): Filter {
+    const { where, values, column } = this.choice
+    if (!keys) return { where, values }
+    return { where: `${where ? `${where} AND ` : ""}${column} = ANY($${values.length + 1})`, values: [...values, keys] }
+  }
+
   #add({ limit, keys }: Omit<Part<T>, "query">): void {
-    const { where, values, orderBy, column } = this.choice
-    const narrowing = keys
-      ? { where: `${where ? `${where} AND ` : ""}${column} = ANY($${values.length + 1})`, values: [...values, keys] }
-      : { where, values, ...(limit && { orderBy, limit }) }
+    const narrowing = { ...this.#filterOf(keys), ...(limit && { orderBy: this.choice.orderBy, limit }) }
     this.#parts.unshift({ query: this.open(narrowing), limit, keys })
   }
 
@@ -124,7 +174,16 @@ function coverageOf(parts: readonly Part<unknown>[]): (need: Need) => boolean {
   if (parts.some(isWhole)) return () => true
   const held = new Set(parts.flatMap(({ keys }) => keys ?? []))
   const largest = Math.max(0, ...parts.map(({ limit }) => limit ?? 0))
-  return ({ keys, limit = Number.POSITIVE_INFINITY }) => (keys ? keys.every((key) => held.has(key)) : limit <= largest)
+  return ({ keys, page }) => (keys ? keys.every((key) => held.has(key)) : !!page && page.limit <= largest)
+}
+
+/** Returns a function that says whether a window that has loaded has a page's rows. One that is not full has all. */
+function pagesIn({ query, limit }: Part<unknown>): (page: Page) => boolean {
+  let rows: readonly unknown[] | undefined
+  return (page) => {
+    rows ??= query.confirmed
+    return rows.length < limit! || page.isIn(rows)
+  }
 }
 
 /** They are sorted, so that the same keys make the same queries after a reload. */

@@ -51,6 +51,35 @@ export class Field {
     return NUMBER.test(this.column.type) && isNumber(this.#samples[0])
   }
 
+  /** Whether a value that is not NULL can be parsed as `null`. */
+  get hasOwnNull(): boolean {
+    return /^jsonb?$/.test(this.column.type) && !this.column.isArray
+  }
+
+  /** JavaScript calculates with a `float8`. A `numeric` is more exact, and a `float4` is not the number that it prints as. */
+  get isCalculatedAlike(): boolean {
+    return /^(int[248]|float8)$/.test(this.column.type)
+  }
+
+  /** Whether the two find the same values of these columns equal. */
+  comparesWith(other: Field): boolean {
+    const kindOf = (it: Field) => (it.isText ? "text" : it.isNumber && it.isCalculatedAlike ? "number" : it.column.type)
+    const [mine, theirs] = [this.#samples.at(-1), other.#samples.at(-1)]
+    if (kindOf(this) !== kindOf(other) || this.column.isArray || other.column.isArray) return false
+    if (this.column.enum) return true
+    // The digits of a `numeric` depend on its scale, and a parser may drop those of a time.
+    const isLossy = this.column.type === "numeric" || this.lastOf(this.#print(mine)) !== undefined
+    const isPrimitive = mine !== undefined && typeof primitiveOf(mine) !== "object"
+    return isPrimitive && !isLossy && typeof mine === typeof theirs
+  }
+
+  /** Whether Postgres takes a constant for what it is. It rounds one that is compared with a `float4`. */
+  isExact(value: unknown): boolean {
+    if (this.column.type !== "float4" || typeof value !== "number") return true
+    const spellings = Array.from({ length: 9 }, (_, at) => Number(Math.fround(value).toPrecision(at + 1)))
+    return spellings.find((it) => Math.fround(it) === Math.fround(value)) === value
+  }
+
   /** It throws if the two would order the column differently, whatever its collation. */
   checkOrder(): void {
     const ranks = this.#samples.map(primitiveOf)

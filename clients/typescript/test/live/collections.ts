@@ -8,6 +8,7 @@ import { createWrites } from "../../src/writes.js"
 import { seeded } from "../helpers.js"
 import { Link, tanstacks } from "./adapter-support.js"
 import { WRITERS } from "./api.js"
+import { testForms } from "./collection-forms.js"
 import { source, token, until } from "./support.js"
 
 // Users 1 and 2 have a few cards each, user 3 has many, and the boards of user 4 come and go.
@@ -16,7 +17,7 @@ before(() =>
     CREATE TABLE boards (id int PRIMARY KEY, owner int, title text, code text DEFAULT ''); CREATE INDEX ON boards (owner);
     CREATE TABLE cards (
       id int PRIMARY KEY, board int, title text COLLATE "C", code text, at timestamptz, big int8, price numeric(8, 2),
-      due date, name citext);
+      due date, name citext, rank int, hours real, cost float8, meta jsonb, pad char(4), grid int[]);
     CREATE INDEX ON cards (board);
     INSERT INTO boards VALUES (1, 1, 'one'), (2, 2, 'two');
     INSERT INTO cards VALUES (1, 1, 'a', '', '2027-01-05 10:00+00', 9, 1), (2, 1, 'Élan', '', '2027-01-06 10:00+00', 10, 10.5),
@@ -142,6 +143,8 @@ export function testCollections(version: string): void {
     await source.query("UPDATE cards SET title = $1 WHERE id = 5000", [title])
     await until("it has caught up", () => cards.get(5000)?.title === title)
   }
+
+  testForms(version)
 
   describe(version, () => {
     for (const [kind, config] of Object.entries({ "with an index": INDEXED, "with no index": {} })) {
