@@ -16,4 +16,6 @@ A follower never claims more than its own rows have reached.
 
 ## Tests
 
-That seed fails without the fix and passes with it, at that commit. It depends on the schedule, so it does not guard later commits, and no other test has been written for this.
+That seed fails without the fix and passes with it, at that commit. It depends on the schedule, so it does not guard later commits.
+
+`paused_followers.rs` in the engine's tests builds the schedule by hand, and confirms the guess above. Four members of a team share a step whose sorting takes several turns, while a move waits for its read and a later comment is due. Without the fix, the three that copy the step claim a position beyond the move, and its row is lost. The first attempt had a thread of 20,000 comments and the default tuning, and passed without the fix: that thread was sorted in one turn, so nobody paused. The test lowers `sorting_work` instead.

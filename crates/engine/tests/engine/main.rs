@@ -17,6 +17,7 @@ mod long_texts;
 mod mass_moves;
 mod moves;
 mod node;
+mod paused_followers;
 #[expect(dead_code, reason = "the simulation uses the rest")]
 #[path = "../../../../tools/testing/simulation/src/predicate.rs"]
 mod predicate;
