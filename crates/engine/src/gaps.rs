@@ -2,6 +2,7 @@
 //!
 //! Its narrowed queries want a few dozen rows each, or a count. Past some hundreds of moved rows, they find those more cheaply
 //! by reading than by testing every row. So the move is not read any further, and its readers get a [gap](crate::event::Event::is_gap).
+//! Live readers also get one for a move whose read is slow, since many of their queries cannot match its rows.
 
 use sv_model::Position;
 use sv_query::Plan;

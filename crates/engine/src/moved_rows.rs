@@ -191,6 +191,26 @@ impl MovedRows {
         self.count_bytes();
     }
 
+    /// Makes gaps of all a scope's moves, which leaves nothing to read. No read may be under way.
+    pub fn leave_gaps(&mut self) {
+        let span = Span { after: self.start.complete(), through: self.end.begun() };
+        let mut needs = std::mem::take(&mut self.needs);
+        needs.sort_by_key(|(_, cause)| *cause);
+        for same in needs.chunk_by(|a, b| a.1 == b.1) {
+            let distinct = Map::from_iter(same.iter().map(|(need, _)| (need.moved_by, need)));
+            for readers in self.readers[same[0].1].clone() {
+                let all = transactions(&self.trails[readers], distinct.values().copied(), span);
+                self.cuts.push((
+                    all.into_iter().map(|(position, xid)| Cut::whole(position, xid)).collect(),
+                    readers,
+                ));
+            }
+        }
+        self.found.clear();
+        self.scan.retain(|_| false);
+        self.count_bytes();
+    }
+
     /// Has the first read be [short](crate::move_quotas) for the moves that are a small part of a summarised view.
     pub fn probe_first(&mut self, shared: &Shared, plan: PlanId) {
         let (Some(quotas), router) = (&mut self.quotas, shared.router(plan)) else { return };

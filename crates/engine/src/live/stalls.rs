@@ -26,6 +26,7 @@ impl Unlocated {
 impl Pipeline {
     /// It is called at each tick.
     pub fn look_for_stalls(&mut self, shared: &Shared, worker: &mut Worker) {
+        self.leave_slow_moves_to_lenses(shared, worker);
         // Now and then a read queues for the lock in Postgres, and takes seconds to fail.
         if self.lock_met.is_some_and(|then| !shared.tuning.lock_memory.is_reached_by(worker.now - then)) {
             for id in Vec::from_iter(self.moves.keys()) {
@@ -41,6 +42,24 @@ impl Pipeline {
         let is_loading = self.unlocated.front().is_some_and(|first| first.loading_since.is_some());
         if is_loading && shared.mark.is_whole() {
             worker.scheduler.wake(self.asker(Job::Locate).task);
+        }
+    }
+
+    /// A scope gets a [gap](crate::gaps) for a move that is slow to read, so that only the lenses that can match its rows wait for
+    /// them. That is of no use if a row can be in several groups, since every lens then reads them all.
+    fn leave_slow_moves_to_lenses(&mut self, shared: &Shared, worker: &mut Worker) {
+        let plan = shared.plans.get(self.plan);
+        if !plan.is_scope || plan.only_index().is_none() {
+            return;
+        }
+        for id in Vec::from_iter(self.moves.keys()) {
+            let task = self.asker(Job::Move(id)).task;
+            let read = worker.reads.of(task);
+            if read.is_some_and(|read| shared.tuning.longest_load.is_exceeded_by(worker.now - read.began)) {
+                worker.cancel_read(task);
+                self.moves[id].1.leave_gaps();
+                worker.scheduler.wake(task);
+            }
         }
     }
 

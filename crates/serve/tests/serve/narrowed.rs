@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Wake, Waker};
+use std::time::Duration;
 
 use futures::FutureExt;
 use sv_engine::LATEST;
@@ -320,4 +321,27 @@ async fn a_window_whose_client_comes_back_is_read_again_only_if_the_client_lacks
         assert_eq!(changes_through(&mut feed, second).await.unwrap(), [(come, 8), (gone, 10)]);
         assert_eq!(world.0.lock().reads, reads);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_of_one_project_does_not_wait_for_the_rows_of_another_that_its_user_gains() {
+    let world = kestrel();
+    world.commit([put(MEMBERS, 1, 1, 1), put(TEAM_PROJECTS, 1, 1, 7), put(TASKS, 10, 8, 1)]);
+    let serve = world.serve(with_lenses()).await;
+    let (_, mut one) = open(&screen(&serve, 1, "project = 7").await).await;
+    let (_, mut all) = open(&screen(&serve, 1, "assignee + 0 = 1").await).await;
+    assert!(one.next().await.unwrap().current && all.next().await.unwrap().current);
+    world.0.lock().rows_are_away = Some(Duration::from_secs(5));
+    world.commit([put(TEAM_PROJECTS, 2, 1, 8)]);
+    let end = world.commit([put(TASKS, 11, 7, 1)]);
+    let [one, all] =
+        [one, all].map(|mut feed| tokio::spawn(async move { changes_through(&mut feed, end).await }));
+    pass_time(&world, 2).await;
+    assert_eq!((one.is_finished(), all.is_finished()), (true, false));
+    assert_eq!(one.await.unwrap().unwrap(), [(Operation::Insert, 11)]);
+
+    world.0.lock().rows_are_away = None;
+    pass_time(&world, 10).await;
+    assert_eq!(all.await.unwrap().unwrap(), [(Operation::Insert, 10), (Operation::Insert, 11)]);
+    assert_eq!(serve.status().subscriptions, 1);
 }
