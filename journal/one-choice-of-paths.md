@@ -31,6 +31,12 @@ A plan's version may not depend on statistics, or an `ANALYZE` would cause refet
 
 The first attempts gave `(a = $1 AND a = $2) OR …` and `(a = $1 AND a <> $2) OR …` a new version for nothing. The recorded streams showed both.
 
+## Checking it
+
+A debug build can [ask each page and each run of events again](../crates/serve/src/subscription/audit.rs) of the query's own subscription, and asserts that the messages are made of the same bytes in the same order. An aggregate's messages depend on where its pages end, so their sums are compared, apart from the listed values of a `min` or `max`.
+
+It is not on in every debug build. The second subscription doubles a query's reads and memory, and many tests count exactly those. `SV_AUDIT_LENSES` turns it on, and the simulation's `audit` test runs with it.
+
 ## What it costs
 
 - A scope whose claim is less selective than a constant of its shape now reads the claim's groups. Its filtered queries' own subscriptions always did. Such a scope may need one new arrangement after the upgrade.

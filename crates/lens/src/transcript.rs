@@ -25,15 +25,10 @@ struct Message {
     /// It is `None` in a first sync.
     change: Option<(Position, Xid, Operation, Key)>,
     relation: usize,
-    rows: [Option<Vec<Option<Vec<u8>>>>; 2],
+    rows: [Option<Vec<Option<String>>>; 2],
 }
 
 impl Transcript {
-    /// How many messages it has, if it is not an aggregate's.
-    pub fn messages(&self) -> usize {
-        self.messages.len()
-    }
-
     pub fn add_page(&mut self, plan: &Plan, rows: &[Row]) {
         for row in rows {
             if plan.aggregate.is_some() {
@@ -100,8 +95,8 @@ impl Transcript {
     }
 }
 
-fn sent(plan: &Plan, row: &Row) -> Vec<Option<Vec<u8>>> {
-    plan.columns.iter().map(|slot| row.cell(*slot).map(<[u8]>::to_vec)).collect()
+fn sent(plan: &Plan, row: &Row) -> Vec<Option<String>> {
+    plan.columns.iter().map(|slot| row.cell(*slot).map(|it| it.escape_ascii().to_string())).collect()
 }
 
 /// A decimal number modulo [`PRIME`].

@@ -519,6 +519,9 @@ impl Feed {
         if self.is_current {
             (self.backlog, self.patience, self.lacked) = (Backlog::Recent, 0, 0);
         }
+        if self.client.is_audited() {
+            self.client.audit_events(self.quiet_since, events);
+        }
         self.quiet_since = events.last().map_or(self.quiet_since, |last| last.candidate.position);
     }
 

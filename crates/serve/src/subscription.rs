@@ -1,5 +1,7 @@
 //! What a client can ask of a subscription. All clients of one query share the subscription.
 
+mod audit;
+
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
@@ -170,7 +172,10 @@ impl Subscription {
     /// from `after`, which it treats as untrusted. A page may be empty and still have `more`. The first may be asked
     /// for at [`LATEST`](sv_engine::LATEST), which is the head or later.
     pub async fn first_sync(&self, at: Position, after: Option<Cursor>) -> Result<SyncPage, Refusal> {
-        self.0.first_sync(at, after).await
+        let audited = self.0.is_audited().then(|| Box::new(after.clone()));
+        let page = self.0.first_sync(at, after).await?;
+        audited.into_iter().for_each(|after| self.0.audit_page(*after, &page));
+        Ok(page)
     }
 
     /// Loads its views, so that what they cost can be charged. A feed would load them in a

@@ -43,8 +43,17 @@ struct Shape {
 
 fn permission(seed: u64, has_times: bool) -> Predicate {
     let random = &mut StdRng::seed_from_u64(seed);
-    let mut filter = match random.random_range(0..4) {
+    let mut filter = match random.random_range(0..5) {
         0 => Predicate::random(random, 3),
+        // A constant and a claim compete for the same indexes, and each finds some rows twice.
+        4 => {
+            let either = |constant| {
+                let [a, b] = [1, 2].map(|column| Box::new(Predicate::Equals(column, constant)));
+                Box::new(Predicate::Or(a, b))
+            };
+            let mine = Predicate::Or(either(1), either(2));
+            Predicate::And(either(0), mine.into())
+        }
         depth => (0..depth.min(2))
             .fold(Predicate::Equals(1, 1), |it, _| Predicate::In(Inner::random(random, 1, it))),
     };
