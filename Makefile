@@ -95,6 +95,7 @@ doc:
 
 # The files of a release, in dist/ (docs/deployment.md). Zig links the binary against an old glibc, so that it runs on any
 # later one. Whole-program optimisation makes it faster, but takes too long for other builds (journal/whole-program.md).
+# OpenSSL's AVX-512 code, which runs only where the processor has it, needs -mevex512 under Zig's compiler.
 # `dist-test` installs those files as an ordinary user, and uses them.
 GLIBC = 2.17
 TRIPLE = $(shell uname -m)-unknown-linux-gnu
@@ -102,7 +103,7 @@ ZIG_ROOT = $(abspath $(TARGET))/zig
 .PHONY: dist dist-test
 dist: $(ZIG_ROOT)/bin/cargo-zigbuild
 	PYTHONPATH=$(ZIG_ROOT) CARGO_PROFILE_RELEASE_DEBUG=false CARGO_PROFILE_RELEASE_STRIP=true \
-		CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 \
+		CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 CFLAGS_x86_64_unknown_linux_gnu=-mevex512 \
 		$< zigbuild --release --locked -p sharedview --target $(TRIPLE).$(GLIBC)
 	@# No trace of a planted bug may be in it.
 	(echo SV_PLANTED_BUG; cut -f1 tools/testing/simulation/planted.tsv | tail -n +2) | \

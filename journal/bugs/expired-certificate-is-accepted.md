@@ -23,7 +23,7 @@ rustls's verifier follows the web's rules. We had patched one difference after a
 
 ## Cost
 
-OpenSSL is built from source, which needs Perl and make, and adds minutes of CPU to a first build. A server's certificate that an authority has signed no longer serves as its own `sslrootcert`, which libpq refuses too. The ciphers and the kinds of key are still those of rustls.
+OpenSSL is built from source, which needs Perl and make, and adds minutes of CPU to a first build. It did not compile under the Zig of `make dist` until that was given `-mevex512`. A server's certificate that an authority has signed no longer serves as its own `sslrootcert`, which libpq refuses too. The ciphers and the kinds of key are still those of rustls.
 
 ## Tests
 
