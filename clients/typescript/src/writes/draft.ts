@@ -7,7 +7,7 @@ import { print, reader } from "../values.js"
 import { type Definition, definitionOf, scopeOf } from "./definition.js"
 import type { GuessedRow } from "./guessed.js"
 import { type Kin, kinOf } from "./kin.js"
-import { printed } from "./printing.js"
+import { checkParsing, printed } from "./printing.js"
 import type { Columns } from "./sql.js"
 import { uncounted } from "./totals.js"
 
@@ -143,23 +143,21 @@ export class Draft {
     const { parsers } = this
     const textOf = (name: string, value: unknown) => {
       // Without parsers, JSON is text already.
-      if (!parsers && typeof value === "string") return value
+      const isText = !parsers && typeof value === "string"
       const column = columns.get(name)
-      const text = printed(value, column, parsers)
+      const text = isText ? value : printed(value, column, parsers)
       // A parser may lose digits, so a value that is given back as it was read keeps its text.
       const isSame =
         column &&
+        !isText &&
         former[name] != null &&
         printed(reader([column], parsers ?? {})(former)[name], column, parsers) === text
-      return isSame ? former[name]! : text
+      if (isSame) return former[name]!
+      if (column) checkParsing(value, text, column, parsers ?? {})
+      return text
     }
     const given = Object.entries(row).filter(([, value]) => value !== undefined)
-    const text = Object.fromEntries(given.map(([name, value]) => [name, textOf(name, value)]))
-    reader(
-      given.flatMap(([name]) => columns.get(name) ?? []),
-      parsers ?? {},
-    )(text)
-    return { ...former, ...text }
+    return { ...former, ...Object.fromEntries(given.map(([name, value]) => [name, textOf(name, value)])) }
   }
 
   #baseOf(key: RowKey): TextRow | undefined {

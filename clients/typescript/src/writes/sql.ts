@@ -175,8 +175,10 @@ function comparisonOf([first = "", operator, ...rest]: string[], values: readonl
   return (row, columns) => {
     const [a, b, column] = [left(row), right(row), columns.get(name ?? nameIn(others[0])!)]
     if (a === undefined || b === undefined) return
-    if (a === null || b === null) return null
+    if (b === null) return null
+    // Not even NULL is compared with an empty array's items, so that is false.
     if (isAny) return some(itemsOf(b).map((item) => equals(a, item, column && { ...column, isArray: false })))
+    if (a === null) return null
     if (operator === "=") return equals(a, b, column)
     const order = compare(a, b, column)
     return order === undefined ? undefined : SIGNS.get(operator)!.includes(order)
@@ -216,7 +218,12 @@ function operandOf([token = "", ...more]: string[], values: readonly string[]): 
 }
 
 const readList = reader([{ name: "list", type: "text", isArray: true }], {})
-const itemsOf = (list: string) => (list.startsWith("{") ? (readList({ list }).list as (string | null)[]) : [undefined])
+
+/** It reads an array only as Postgres prints one, and not as people write it, such as `{a, null}`. */
+function itemsOf(list: string): ReturnType<Operand>[] {
+  if (!list.startsWith("{") || /[\s\\]|null/i.test(list.replace(/"(\\.|[^"\\])*"|NULL/gs, ""))) return [undefined]
+  return (readList({ list }).list as unknown[]).flat(Infinity) as (string | null)[]
+}
 
 const truthIn = (text: string | null | undefined): Truth => (text == null ? text : truthOf(text))
 const not = (truth: Truth): Truth => (truth == null ? truth : !truth)

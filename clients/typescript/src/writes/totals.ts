@@ -21,7 +21,7 @@ export function totalsOf(
   state: State,
 ): Differences {
   const { primaryKey, grouping } = definition
-  const measures = grouping!.select ? split(tokensOf(grouping!.select), ",") : []
+  const measures = measuresOf(definition)
   const differences: Differences = new Map()
   // A group that is an expression may have been given the name of a column.
   if (tokensOf(grouping!.groupBy ?? "").includes("as")) return differences
@@ -125,7 +125,9 @@ function termsOf(
     const counted = terms.filter(passes)
     if (counted.every(([row]) => hasGroup(row))) moves.push(counted.map((term) => [groupOf(term[0]), term]))
   }
-  // A new group needs a place among those that stay. The rows of one that has none stay where they were, as may their groups.
+  // A new group needs all its values, and a place among those that stay. The rows of one that lacks either stay where they
+  // were, as may their groups.
+  const measures = measuresOf(definition)
   const [ordered, order] = [groupColumnsOf(result, definition, draft), groupOrderOf(query, definition, draft)]
   for (;;) {
     const [groups, shown] = [new Map<string, Term[]>(), new Map(known)]
@@ -136,11 +138,16 @@ function termsOf(
     }
     const rows = [...shown.values()]
     const hasPlace = (row: TextRow) => rows.every((it) => it === row || order(it, row, ordered) !== undefined)
-    const [lost] = [...shown].reverse().find(([group, row]) => !known.has(group) && !hasPlace(row)) ?? []
+    const added = [...shown.keys()].filter((group) => !known.has(group)).reverse()
+    const lost =
+      added.find((group) => measures.some((tokens) => measure(tokens, groups.get(group)!) === undefined)) ??
+      added.find((group) => !hasPlace(shown.get(group)!))
     if (lost === undefined) return groups
     moves = moves.filter((move) => move.every(([group]) => group !== lost))
   }
 }
+
+const measuresOf = ({ grouping }: Definition) => (grouping!.select ? split(tokensOf(grouping!.select), ",") : [])
 
 const sizeOf = (group: TextRow | undefined): number => JSON.parse(group?.[NO_NAME] ?? "[0]")[0]
 

@@ -9,7 +9,7 @@ import type { LiveClient } from "../../src/client.js"
 import { deviceStore } from "../../src/device.js"
 import { type ClientOptions, createClient, type Row, type TableQuery } from "../../src/index.js"
 import { applyWrite, type Connection, type Handler, Refusal, type SentWrite } from "../../src/server.js"
-import { createWrites } from "../../src/writes.js"
+import { createWrites, type Tables } from "../../src/writes.js"
 import { knownIssue, seeded } from "../helpers.js"
 import { MemoryRecords } from "../model/records.js"
 import { sendTo, WRITERS } from "./api.js"
@@ -90,6 +90,7 @@ const NARROWINGS: Omit<TableQuery, "table">[] = [
   { where: `(N IS NULL) OR (mood = $1::mood AND at IS NOT NULL) OR "Is it" = false`, values: ["glad"] },
   { where: "n NOT IN (2, $1) OR name IN ('a', NULL)", values: [10] },
   { where: "name = ANY($1::text[]) OR NOT 'a' = ANY(tags)", values: [["é", ""]] },
+  { where: "NOT (n = ANY($1))", values: [[]] },
   { where: "at >= $1 AND 10 = cost", values: [new Date(1_800_000_000_120)] },
   { orderBy: 'n DESC, id COLLATE "C"', limit: 100 },
   { orderBy: '"Is it" NULLS FIRST, name COLLATE "C" DESC NULLS LAST, id COLLATE "C"', limit: 100 },
@@ -614,6 +615,68 @@ test("a value is never taken for another because of how it is spelt", async () =
   }
   const counts = { groupBy: ["v"], select: { n: "count(*)" } }
   assert.deepEqual(await aroundUpdate("spelt3", [counts], { id: 1, v: cases[3]![2] }), ["n=2", "n=2", "n=2"])
+})
+
+test("`= ANY` is false for an empty array even of NULL, and an array is read as Postgres reads it", async () => {
+  await source.query("CREATE TABLE tagged (id int PRIMARY KEY, tag text); INSERT INTO tagged VALUES (1, 'a')")
+  for (const [where, tag] of [
+    ["tag = ANY('{{a},{b}}')", "b"],
+    ["tag = ANY('{b, c}')", "c"],
+    ["NOT (tag = ANY('{}'))", null],
+  ] as const)
+    assert.deepEqual([where, await aroundUpdate("tagged", [{ where }], { id: 1, tag })], [where, ["1", "1", "1"]])
+})
+
+test("a row stays in its former group if the new one has a value that only the engine can tell", async () => {
+  await source.query(
+    "CREATE TABLE lanes (id int PRIMARY KEY, lane int, cost numeric); INSERT INTO lanes VALUES (1, 0, 0.5), (2, 0, 0.5)",
+  )
+  for (const [at, other] of ["max(id)", "avg(id)", "sum(cost)"].entries()) {
+    await source.query("UPDATE lanes SET lane = 0")
+    const board = { groupBy: ["lane"], select: { n: "count(*)", other } }
+    const all = client.query({ table: "lanes" })
+    await until("both are in one lane", () => all.rows.filter(({ lane }) => lane === 0).length === 2)
+    assert.deepEqual(await aroundUpdate("lanes", [board], { id: 1, lane: at + 1 }), ["n=2", "n=2", "n=1,n=1"])
+    all.close()
+  }
+})
+
+test("a guessed value comes back from the app's parser as it was given, or else the guess fails", async (t) => {
+  await source.query(`CREATE TABLE bills (id int PRIMARY KEY, due timestamptz, paid timestamp, cost numeric, place point, rate float8);
+    INSERT INTO bills VALUES (1, NULL, NULL, 1, NULL, NULL)`)
+  const failures: unknown[] = []
+  const parsers: ClientOptions["parsers"] = {
+    timestamptz: Date.parse,
+    timestamp: (text) => Date.parse(`${text}Z`) / 1000,
+    numeric: (text) => Number(text) * 100,
+    point: (text) => ({ x: Number.parseFloat(text.slice(1)) }),
+    float8: (text) => Math.round(Number(text)),
+  }
+  const own = createClient({
+    url,
+    secret,
+    token: token("bills"),
+    WebSocket,
+    parsers,
+    onError: (it) => failures.push(it),
+  })
+  t.after(() => own.close())
+  const guesses = { set: (tables: Tables, row: Row) => tables.update("bills", { id: 1, ...row }) }
+  const unsent = createWrites(own, { organizationClaims: [], guesses, send: () => new Promise(() => {}) })
+  const bills = own.query({ table: "bills" })
+  await bills.ready
+  for (const [name, given, shown, fails] of [
+    ["due", 1_800_000_000_123, 1_800_000_000_123, false],
+    ["paid", 1_800_000_000, null, true],
+    ["cost", 100, 100, false],
+    ["cost", 250, 100, true],
+    ["cost", "2.5", 250, false],
+    ["place", { x: 1 }, null, true],
+    ["rate", 1.2, 1, false],
+  ] as const) {
+    unsent.run("set", { [name]: given })
+    assert.deepEqual([name, bills.rows[0]![name], /would change/.test(`${failures.splice(0)}`)], [name, shown, fails])
+  }
 })
 
 test("a row that is moved during a search stays found, unless the searched text changes", async () => {
