@@ -17,7 +17,8 @@ import type { Client, ClientStatus, NamedQuery, ProxiedQuery, Row, Snapshot, Tab
 import type { LiveClient } from "./client.js"
 import { keyOf, limitOf } from "./keys.js"
 import type { LiveQuery } from "./query.js"
-import { LOADING, type Opener, Session } from "./react/session.js"
+import { LOADING, type Opener } from "./react/opening.js"
+import { Session } from "./react/session.js"
 import type { Checked, KnownName, OptionsOf, OtherName, PlainName, ResultOf, RowOf } from "./shapes.js"
 import type { ArgsOf, Guess, Write, Writes, WritesSnapshot } from "./writes/api.js"
 

@@ -13,7 +13,7 @@ import { CONFIRMING_TIME } from "../ownership.js"
 import { type Guesses, type LiveQuery, listen, type Overlay } from "../query.js"
 import type { State } from "../state.js"
 import { MAX_TIME, type Timer } from "../timing.js"
-import { LOADING, type Opener } from "./session.js"
+import { LOADING, type Opener } from "./opening.js"
 
 export class ServerPage {
   readonly #state: Delta

@@ -4,21 +4,14 @@
 import type { Client, Query, Snapshot } from "../api.js"
 import type { LiveClient } from "../client.js"
 import { MAX_TIME, type Timer } from "../timing.js"
+import { LOADING, type Opener } from "./opening.js"
 import { ServerPage } from "./server-page.js"
-
-export const LOADING: Snapshot<never> = Object.freeze({
-  status: "loading",
-  rows: Object.freeze([]),
-  keys: Object.freeze([]),
-})
 
 /** A search box makes a query for each key that is pressed, and a user may have only 100 by default. */
 const MOST_KEPT = 20
 
 /** In milliseconds. How long a query is held for a component that is suspended, that may now render, or that has failed. */
 const [WAITING_TIME, RENDER_TIME, ERROR_TIME] = [30_000, 5000, 1000]
-
-export type Opener = (client: Client) => Query
 
 export class Session {
   /** A component that mounts later finds its rows here in its first render. */

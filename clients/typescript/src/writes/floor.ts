@@ -48,6 +48,11 @@ export class Floor {
     return this.isLoading || (this.parts.core.state.results.size > 0 && this.#unreached !== undefined)
   }
 
+  /** Whether rows from elsewhere, such as a server's page, may lack a write that had left the store when that was read. */
+  isAbove(position: bigint): boolean {
+    return this.#levelAbove(position) !== undefined
+  }
+
   /** Writes are about to be removed, whose results the present rows have. */
   raise(authors: readonly Author[]) {
     const [level, { sourceTime }] = [{ position: `${this.#position}`, raisedAt: Date.now() }, this.outbox]
@@ -83,11 +88,13 @@ export class Floor {
     this.#levels = merged([...this.#levels, ...this.#removals.map((it) => ({ ...it, raisedAt: Date.now() }))])
   }
 
-  /** The highest level of the present organization, if the rows are below it. */
   get #unreached(): Level | undefined {
-    return this.#levels.find(
-      ({ position, author }) => this.#position < BigInt(position) && !(author && this.isElsewhere(author)),
-    )
+    return this.#levelAbove(this.#position)
+  }
+
+  /** The highest level of the present organization, if the position is below it. */
+  #levelAbove(at: bigint): Level | undefined {
+    return this.#levels.find(({ position, author }) => at < BigInt(position) && !(author && this.isElsewhere(author)))
   }
 
   get #position(): bigint {

@@ -242,23 +242,38 @@ export class PendingWrites implements Writes, Overlay {
     const rows = this.#writers.areIn(state) ? this.#writers.rows(state) : undefined
     // No write is sent before the writers are known.
     const earlier = new Set(this.#writers.areKnown ? this.#outbox.entries : [])
+    const numberOf = (writer: string) => Number(rows?.get(writer)?.number ?? 0)
     const isLacking = (entry: Entry) =>
-      rows
-        ? entry.number > Number(rows.get(entry.writer)?.number ?? 0)
-        : this.#outbox.isOwn(entry) && !earlier.has(entry)
+      rows ? entry.number > numberOf(entry.writer) : this.#outbox.isOwn(entry) && !earlier.has(entry)
     let [entries, draft]: [Entry[], Draft?] = [[]]
     const update = () => {
-      const lacking = this.#guessed.filter(isLacking)
+      const guessed = new Set(this.#guessed)
+      // The client's own rows may have a write that the state lacks.
+      const counts = (entry: Entry) =>
+        guessed.has(entry) || (this.#isApplied(entry) && !this.#present.isElsewhere(entry))
+      // The floor is read last, and may say that a write before these has gone.
+      const mayShow = (entry: Entry) => !this.#floor?.isLoading || this.#outbox.isOwn(entry)
+      const lacking = this.#outbox.entries.filter((entry) => counts(entry) && mayShow(entry) && isLacking(entry))
       const present = [...new Set([...entries.filter((entry) => this.#isApplied(entry)), ...lacking])]
       if (!isSame(present, entries)) [entries, draft] = [present, undefined]
       return entries
     }
     // The state may or may not include such a write, and that stays so once the write is confirmed.
     let isUnsure = false
+    const seen = new Map<string, Entry>()
+    /** Whether the state lacks a write that left the store before it could be guessed here. */
+    const hasGap = () => {
+      const kept = new Set(this.#outbox.entries)
+      for (const entry of kept) seen.set(idOf(entry), entry)
+      const isKnown = (entry?: Entry) => entry && (kept.has(entry) || this.#writers.outcomes.has(entry))
+      const followsGap = (entry: Entry) =>
+        entry.number - 1 > numberOf(entry.writer) && !isKnown(seen.get(idOf({ ...entry, number: entry.number - 1 })))
+      return this.#floor?.isAbove(BigInt(state.resume.cursor ?? 0)) || (rows !== undefined && update().some(followsGap))
+    }
     const look = () => {
       isUnsure ||= !rows && !this.#guessed.every(isLacking)
       if (isUnsure) this.#reportOnce(state, new Error(NO_WRITERS))
-      return isUnsure
+      return isUnsure || hasGap()
     }
     const confirmed = () => update().filter((entry) => this.#isApplied(entry)).length
     return {

@@ -19,6 +19,7 @@ import {
   useWrites,
 } from "../../src/react.js"
 import { applyWrite, type Connection, type SentWrite } from "../../src/server.js"
+import { isQueued } from "../../src/writes/saved.js"
 import { createWrites, type Tables } from "../../src/writes.js"
 import { MemoryRecords } from "../model/records.js"
 import { Link, mount } from "./adapter-support.js"
@@ -502,5 +503,65 @@ for (const [user, earlier, shown] of [
     await shows("live 1 new!!")
     assert.deepEqual(drawn, shown)
     assert.equal(/load `writers`/.test(link.errors.join()), earlier === "without writers")
+  })
+}
+
+for (const [user, count, hasFloor] of [
+  ["50", 2, true],
+  ["51", 2, false],
+  ["52", 1, true],
+] as const) {
+  const name = `${count - 1} later writes, ${hasFloor ? "with" : "without"} a floor`
+
+  test(`a page that lacks a write which has since left the store is loading: ${name}`, async (t) => {
+    const [id, records, drawn] = [Number(user), new MemoryRecords(), [] as string[]]
+    await source.query(`INSERT INTO boards VALUES (${id}, '${user}'); INSERT INTO cards VALUES (${id}, ${id}, '0')`)
+    const handlers = {
+      mark: (database: Connection, mark: number) =>
+        database.query("UPDATE cards SET title = title || $2 WHERE id = $1", [id, mark]),
+    }
+    const guesses = {
+      mark: (tables: Tables, mark: number) =>
+        tables.update("cards", { id, title: `${tables.get("cards", { id })?.title}${mark}` }),
+    }
+    const server = open(t, 0, { token: token(user) }).client
+    await Promise.all(["cards", "writers"].map((name) => server.query(name).ready))
+    const initial = dehydrate(server)
+
+    const former = open(t, 0, { token: token(user), store: deviceStore(records) }).client
+    const earlier = createWrites(former, {
+      organizationClaims: [],
+      guesses,
+      send: (write, context) => (write.number === 1 ? sendTo(handlers)(write, context) : new Promise(() => {})),
+    })
+    await earlier.run("mark", 1).confirmed
+    const floors = async () => (await records.owners()).filter((owner) => owner.endsWith(" floor"))
+    const queued = async () => (await records.owners()).filter(isQueued)
+    await until("it has left the store", async () => (await floors()).length > 0 && (await queued()).length === 0)
+    if (count > 1) await earlier.run("mark", 2).saved
+    await former.close()
+    if (!hasFloor) for (const owner of await floors()) records.byOwner.delete(owner)
+
+    function Cards() {
+      const { status, rows } = useQuery("cards")
+      const text = status === "loading" ? status : `${rows[0]?.title}`
+      if (text !== drawn.at(-1)) drawn.push(text)
+      return text
+    }
+    const app = (client: Client) => createElement(ClientProvider, { client, initial }, createElement(Cards))
+    const link = new Link()
+    const reconnect = link.goOffline()
+    const client = link.connect({ token: token(user), store: deviceStore(records), patience: Infinity })
+    t.after(() => client.close())
+    createWrites(client, { organizationClaims: [], guesses, send: () => new Promise(() => {}) })
+    const element = Object.assign(mount(client).element.cloneNode() as HTMLElement, {
+      innerHTML: renderToString(app(server)),
+    })
+    hydrateRoot(element, app(client))
+    await until("the page has given way", () => drawn.length > 1)
+    assert.deepEqual(drawn, ["0", "loading"])
+    reconnect()
+    await until("it has its own rows", () => drawn.length > 2)
+    assert.deepEqual(drawn, ["0", "loading", "012".slice(0, count + 1)])
   })
 }
