@@ -1,6 +1,8 @@
 # PGlite loses changes if it is told to retry a response that was cut short
 
-This is open. Two fixes were built in the node, and each made a PGlite that is set up rightly lose rows or changes. The first was undone, and [the second](#marking-the-client) was not merged. The package prevents the bug.
+[A guard in the client package](#the-guard) now prevents this. It is open for an app that does not use the guard.
+
+Two fixes were built in the node, and each made a PGlite that is set up rightly lose rows or changes. The first was undone, and [the second](#marking-the-client) was not merged. The package prevents the bug.
 [Nothing is left to try](#what-is-left-to-try) while a node must be able to run beside today's builds.
 
 ## How it showed
@@ -172,9 +174,31 @@ If no build that misreads a `-next` handle were supported any more, the form wit
 - Until then PGlite does not drop rows that have no `lsn`, so it inserts some twice, and its transaction fails. Only `must-refetch` prevents that, and the request is that of a new PGlite.
 - `expired_handle` is kept for each URL, so nothing outlasts an `onError` that changes the parameters.
 
+## The guard
+
+A model's review of saved writes at `abec9e5b` showed that the manual's own `onError` brought this about. Script: `outbox/manuals-onerror-makes-pglite-lose-changes`. It also pointed out that the proof below holds only for a node.
+
+**`guardSync(electricSync)` wraps the extension, and never lets a stream of the library start again.** At a 409, or an error that the app wants retried, it ends the whole subscription, which rolls back the queued transactions. It then begins another. If every saved offset is at the saved `last_lsn`, that one resumes. If not, or after a 409, the tables are emptied first. A body is read before the library sees it, so a cut is only a failed request.
+
+That one rule covers the silent retry, the closing between two transactions, the closing during a refetch, and the transaction that waits through a refetch. It needs no lift, since a new subscription has no position.
+
+| option | why not |
+|---|---|
+| A `fetchClient` in the manual | It cures only the cut. A retried 401 and each closing still lose changes. |
+| Bring back the former package's waits | It needed a channel, two private methods of PGlite, and knowledge of which stream each request was. It could deadlock. |
+| Hold each response until PGlite's queue is empty | Prefetched pages pass the wait, and with several shapes the saved offsets are still ahead. |
+| Resume at `last_lsn` in place of a refetch | A shape whose first sync was later than that would be sent changes that it has. |
+| Refuse version 1.0.14 in the node | [Telling it apart](#marking-the-client) refuses sound clients behind proxies that drop an empty header. |
+
+Those five were judged by reading.
+
+**Cost.** A refetch of one shape empties and refetches all those of its subscription. A subscription of several shapes often refetches when it opens, though not before the engine answers. Listeners on the library's `stream` hear nothing after a restart. The library still goes on after a transaction of its own has failed.
+
+**Tests.** `tests/clients/pglite-sync.mjs` has six stories and a random one, against a real node. Without the guard all fail but the one with no fault. With it the random one passed on seeds 1 to 7, which is 84 rounds. Two expected failures became stories there. `operations/pglite-loses-a-change-if-closed-while-busy` stays, for the library alone.
+
 ## Proof that no fix exists
 
-The package that the sections above mention has since been removed, so only a node could mend this.
+This is about a node, and a `pglite-sync` with no guard.
 
 1. `pglite-sync` asks for more changes without waiting for the transaction that writes the last ones, and each of its transactions saves the stream's newest offset.
 2. Take two pages that were sent the same responses. One wrote everything before it closed, and the other closed between two such transactions. Both saved the same handle and offset, and they made the same requests.

@@ -8,7 +8,7 @@ const importsOf = (file: string) =>
     ([, path]) => new URL(`${path}.ts`, file).href,
   )
 
-test("the client's core and its stores import nothing in a circle, not even a type", () => {
+test("the client's core, its stores and its hooks import nothing in a circle, not even a type", () => {
   const done = new Set<string>()
   function visit(file: string, path: string[]) {
     assert(!path.includes(file), [...path.slice(path.indexOf(file)), file].join("\n"))
@@ -16,7 +16,7 @@ test("the client's core and its stores import nothing in a circle, not even a ty
     for (const other of importsOf(file)) visit(other, [...path, file])
     done.add(file)
   }
-  for (const entry of ["index", "cache", "indexeddb", "sqlite", "pglite"])
+  for (const entry of ["index", "cache", "indexeddb", "sqlite", "pglite", "pglite-sync", "react"])
     visit(new URL(`../src/${entry}.ts`, import.meta.url).href, [])
   assert(done.size > 40)
 })

@@ -1,3 +1,5 @@
+// This is pglite-sync without our guard. tests/clients/pglite-sync.mjs has the same story with it.
+//
 // pglite-sync queues a transaction for each response, and each saves whatever offset the stream has when it runs. So the
 // first of two that wait saves the second's offset, and a PGlite that is closed between them resumes without the second's
 // changes. There is no refetch. The control is closed at the same point, but before the second change is made.
