@@ -51,7 +51,7 @@ The LSM tree's cache, the history's, the directories and the tables of groups ca
 | `--row-cache-bytes` | 1/4 | 6 GiB |
 | `--first-sync-bytes`, `--anonymous-bytes` | 1/4 | 1 GiB |
 | `--sort-bytes`, `--window-bytes` | 1/8 | 4 GiB |
-| `--buffer-bytes` | 1/16 | 2 GiB |
+| `--buffer-bytes` | 1/8 | 1 GiB |
 | The tree's cache | 1/8 | 512 MiB |
 | The history's caches, the directories, shared rows of first syncs | 1/16 | 1.5, 2 and 1 GiB |
 | Resident groups | one for each KiB | 2 GiB |

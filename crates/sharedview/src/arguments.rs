@@ -322,8 +322,8 @@ pub struct LimitArguments {
     /// Memory for the results of subqueries. When it is full, new subscriptions get a 503 [default: half of --memory, up to 2GiB].
     #[arg(long, env = "SHAREDVIEW_VIEW_BYTES", value_name = "SIZE", value_parser = size)]
     pub view_bytes: Option<usize>,
-    /// Memory for recent changes. Beyond it, clients that are behind read them from the store [default: a sixteenth
-    /// of --memory, up to 128MiB, and for changes that have been delivered up to 384MiB].
+    /// Memory for recent changes. Beyond it, clients that are behind read them from the store [default: an eighth
+    /// of --memory, up to 128MiB. Changes that have been delivered may take a sixteenth, up to 384MiB].
     #[arg(long, env = "SHAREDVIEW_BUFFER_BYTES", value_name = "SIZE", value_parser = size)]
     pub buffer_bytes: Option<usize>,
     /// Memory for the rows that windows cache. With less, they read the store more often [default: an eighth of --memory, up to 512MiB].

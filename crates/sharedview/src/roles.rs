@@ -151,7 +151,7 @@ pub fn serve_config(
         tuning: sv_serve::Tuning::within(sizes.account.saturating_mul(4)),
         page_bytes: limits.page_bytes,
         view_bytes: sizes.view_bytes(limits),
-        buffer_bytes: limits.buffer_bytes.unwrap_or(sizes.share(16, most.buffer_bytes)),
+        buffer_bytes: limits.buffer_bytes.unwrap_or(sizes.share(8, most.buffer_bytes)),
         window_bytes: limits.window_bytes.unwrap_or(sizes.share(8, most.window_bytes)),
         max_window_rows: limits.max_window_rows,
         max_subscriptions: limits.max_subscriptions,

@@ -71,6 +71,11 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
         Ok(grant) => grant,
         Err(problem) => return (problem.into_response(), None),
     };
+    // An edge that has room passes on new clients of open queries, which nothing else here would refuse.
+    let account = shapes.serve.account();
+    if matches!(continuation.offset, Offset::Start | Offset::Now) && account.used() > account.limit() {
+        return (Problem::from(sv_limits::Full).into_response(), None);
+    }
     // The offset is then a worker's own.
     grant.iter_mut().filter(|_| mark.is_some()).for_each(|grant| grant.max_offset_age = None);
     continuation.holder =

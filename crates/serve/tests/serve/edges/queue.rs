@@ -61,3 +61,26 @@ async fn a_node_that_is_a_second_late_refuses_nobody() {
     assert_eq!(synced.iter().filter(|it| it.status() != 200).count(), 0, "some were refused");
     assert_eq!(lag.as_secs(), 1, "it was {lag:?} late when the last was answered");
 }
+
+#[tokio::test(start_paused = true)]
+async fn full_nodes_behind_an_edge_keep_their_clients_and_refuse_new_ones_of_the_same_query() {
+    let rig = Rig::new().await;
+    let clients = rig.clients(4, &PROTOCOLS).await;
+    let fill = |serve: &sv_serve::Serve| {
+        let mut rest = serve.account().open(sv_limits::Class::Work);
+        rest.record(serve.account().limit());
+        rest
+    };
+    let rest = rig.serves.each_ref().map(fill);
+    let new_client = async || rig.door.get(&format!("{}&offset=-1", url(&visible_to(0))), "").await.status();
+    assert_eq!(new_client().await, 503);
+    for id in [1, 2] {
+        rig.world.commit([put(TASKS, id, 1, 0)]);
+        sleep(MOMENT).await;
+    }
+    for mut client in clients {
+        assert_eq!(client.take(), [Task(1), Task(2)]);
+    }
+    drop(rest);
+    assert_eq!(new_client().await, 200);
+}

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::future::join_all;
 use serde_json::{Value, json};
-use sv_testbed::eventually;
+use sv_testbed::{Cluster, Postgres, eventually};
 use tempfile::NamedTempFile;
 
-use super::{KEY, SECRET, bearer, signed, world_with};
-use crate::World;
+use super::{KEY, SECRET, bearer, read_status, send, signed, world_with};
 use crate::channel::{Channel, Transport, entry};
-use crate::client::PATIENCE;
+use crate::client::{Client, PATIENCE};
+use crate::{TASKS, World, options};
 
 const MEMORY_MIB: f64 = 64.0;
 /// The container that a process of `--memory` and 256 MiB is meant for.
@@ -226,4 +227,34 @@ async fn one_users_lists_with_related_rows_are_refused_and_another_users_are_not
     let [real, accounted] = node.sizes().await;
     println!("it has {real:.0} MiB, accounts for {accounted:.0}, and had {:.0} at most", node.peak_mib());
     node.await_warning(false).await;
+}
+
+#[tokio::test]
+async fn connections_fill_an_edge_until_they_leave() {
+    let postgres = Postgres::start().await.unwrap();
+    postgres.execute(TASKS).await.unwrap();
+    let flags = ["--insecure", "--memory", &format!("{MEMORY_MIB}MiB"), "--request-timeout", "1h"];
+    let engine = Cluster::start_edge(&postgres.url(), options(&flags)).await.unwrap();
+    let world = World { client: Client::new(engine.port()), engine, postgres };
+    let edge = Node { world, _shapes: NamedTempFile::new().unwrap() };
+    let connect = async || {
+        let request = "GET /v1/shape?table=tasks&offset=now HTTP/1.1\r\nhost: localhost\r\n\r\n";
+        let mut socket = send(edge.world.engine.port(), request.as_bytes()).await;
+        (read_status(&mut socket).await, socket)
+    };
+    let (before, mut sockets) = (edge.peak_mib(), Vec::new());
+    let fill = async {
+        while sockets.iter().all(|(status, _)| *status == 200) {
+            assert!(sockets.len() < 7000, "no connection was refused");
+            sockets.extend(join_all((0..100).map(|_| connect())).await);
+        }
+    };
+    edge.under_cap(fill).await;
+    edge.await_warning(true).await;
+    let real = edge.peak_mib() - before;
+    println!("{} connections took {real:.0} MiB", sockets.len());
+    assert!((MEMORY_MIB / 3.0..MEMORY_MIB * 2.0).contains(&real), "{real} MiB were charged as {MEMORY_MIB}");
+    sockets.truncate(sockets.len() / 2);
+    edge.await_warning(false).await;
+    assert_eq!(connect().await.0, 200);
 }
