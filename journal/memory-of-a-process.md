@@ -2,7 +2,7 @@
 
 ## The problem
 
-Five reviews by models broke `--memory` at `abec9e5b`, each in its own way. [The bug's entry](bugs/memory-flag-bounded-little.md) has their scripts. Three things were missing:
+Four reviews by models broke `--memory` at `abec9e5b`, each in its own way. [The bug's entry](bugs/memory-flag-bounded-little.md) has their scripts. Three things were missing:
 
 - The store's caches had fixed bounds of over 2 GiB, and no account.
 - Subscriptions, a channel's shapes, conversations, connections and related rows charged nothing.
@@ -35,7 +35,8 @@ We first took the quarter from the limit alone, and charged the store's fixed ca
 | A plain query on a channel, with its own subscription | 3 KiB | 2.6 to 3.0 KiB |
 | One more client of a query, on a channel | 1.5 KiB | 1.1 KiB |
 | A query with a plan of its own, of ten conditions | 27 KiB | 32 KiB |
-| A conversation, and a connection | 4 and 11 KiB | Not measured. The second is the manual's figure for an edge. |
+| A connection | 16 KiB | 21 KiB if it is idle over HTTP/1.1. The fleet's edges had 11 KB for each client. |
+| A worker's part in a conversation | 4 KiB | Not measured |
 
 Subscriptions and plans are counted at each tick, so they have no charge of their own to carry. New queries stop at fifteen sixteenths of the limit. The rest is for the clients of open queries, and for what those queries need.
 
@@ -68,3 +69,33 @@ A node of a cluster with under 2 GiB now does without huge pages, and has the al
 A follower is weighed whenever it runs: its references, its part of its party's watches, and the rows and events that it holds. The weights are summed by user. A request is refused once the user's *other* queries have an eighth of `--view-bytes`. A query that is going live may go on to twice that, and one that is live to three times. With one bound for all, a catch-up that has nothing to do would succeed, its follower would fail to open, and the client would catch up for ever and never be told.
 
 That alone took the script from 3 GiB to 1.8. We had taken the references for the bulk, and it was the pages: each of 900 followers asked for a megabyte of its own rows at once, and a page weighs nothing until its follower has it. So followers now take turns to ask, eight for a user and 128 for a table. One bound for the whole worker would let a locked table hold up every other. With that the peak was 277 MiB.
+
+Lists that lenses derive were charged already, but only to the node. 668 of one user's took 43 MB, and larger ones could have filled a small node. They now have a share of the same size on each worker. A lens that does not fit gives up, and the engine's share then applies.
+
+## What it costs
+
+With enough memory the bounds are as before. Each worker does a few atomic operations more at each tick, a follower does three lookups more at each run, and a shape or a connection carries 24 bytes more. We did not measure those, and did not run the main job.
+
+A small node pays in time for what it used to take in memory. Here 200 users sync 500,000 rows of 400 bytes from a single process, and three transactions then change 100,000, 250,000 and 500,000 of them:
+
+| `--memory` | peak | CPU | the three transactions arrived after |
+|---|--:|--:|---|
+| 8 GiB, with the former bounds | 1,228 MiB | 34 s | 2.4, 5.2 and 14 s |
+| 128 MiB, the default in a container of 512 | 379 MiB | 41 s | 6.1, 20 and 33 s |
+
+The second had a buffer of a sixteenth of the limit. We then doubled that, so that a container of 1 GiB keeps room for a transaction of 100,000 rows.
+
+A node that serves only small queries does not use the 256 MiB. With `--memory 128MiB` it is full at 40,500 queries, when it has 161 MiB.
+
+## The checker's tight profile
+
+It had failed on every recent build, with `--memory 7MiB`. With that flag and seed 7511 it now passes through nine faults, but the account then has 64 MiB, which the checker's load does not fill. So we added other queries, which fill each serve node until it refuses them, over and over. The checker's clients then got 600 to 2,100 503s in a run, and 85,000 of their states were compared with Postgres's. None was wrong.
+
+- While those queries came back every 20 s, the checker's clients were never all current at once. If they stay away, all are current 1 to 32 s after a fault.
+- The checker reported checkpoints that went back on one connection. A trace showed that they came from two: a socket that the client had closed was still delivering, beside its successor.
+
+## What is left
+
+- The buffers of the log, of ingest, of comparisons and of leaps across a lapse have fixed bounds, of 32 to 320 MiB each. They count only by the process's size, which stops new queries and not them. So do the pages of first syncs, and the queues of blocked clients on an edge.
+- Workers learn at each tick what is left, so they can pass the limit together by what they load in one.
+- The limit is read from the cgroup's `memory.max`, and not from systemd's `MemoryHigh=`. No real container was tried: the tests watch the process's peak.

@@ -24,7 +24,8 @@ Every role has one account, from which the bounds of its caches follow. Queries,
 
 ## Tests
 
-- [`attacks/memory.rs`](../../crates/sharedview/tests/protocol/attacks/memory.rs) fills a real process in five ways under a cap, and compares its account with its size.
+- [`attacks/memory.rs`](../../crates/sharedview/tests/protocol/attacks/memory.rs) fills a real process in six ways under a cap, and compares its account with its size.
 - `one_users_lists_take_only_a_share_of_the_memory_and_of_the_reads`, in the engine.
-- `recent_changes_make_way_for_queries`, in `serve`, and `keys_and_rows_are_charged_and_make_way_for_other_work`, in the store.
+- In `serve`: `recent_changes_make_way_for_queries`, `one_users_derived_lists_take_only_a_share_of_the_account` and `full_nodes_behind_an_edge_keep_their_clients_and_refuse_new_ones_of_the_same_query`.
+- `keys_and_rows_are_charged_and_make_way_for_other_work`, in the store.
 - `queries_that_charge_next_to_nothing_are_stopped_by_their_real_size_until_they_leave`, and the tests of the defaults in `sizes.rs`.

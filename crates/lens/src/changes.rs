@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use sv_engine::{Event, Operation};
-use sv_limits::{Account, Charged, Class};
+use sv_limits::{Charged, Class};
 use sv_model::{Edge, Group, Key, Row, SortKey, planted};
 use sv_query::ReplicaMode;
 
@@ -60,10 +60,6 @@ impl Memory {
     /// The same for the rows that most changes move.
     pub fn glance_at_rows(&self) -> impl Sized + use<> {
         self.window.as_ref().map(|window| window.glance())
-    }
-
-    pub(crate) fn account(&self) -> &Account {
-        self.commons.account()
     }
 
     pub(crate) fn forget_window(&mut self) {

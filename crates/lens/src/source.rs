@@ -109,6 +109,9 @@ pub trait Source: Sync {
     /// One that has no groups yet.
     fn watch(&self) -> Box<dyn Watch>;
 
+    /// The part of the account that the reader's user may have for related rows.
+    fn share(&self) -> Account;
+
     /// The sum of the [tallies](Lens::tally) of any parts that the groups are divided into.
     fn fold(&self, lens: &Lens, reach: &Reach) -> impl Future<Output = Result<Fold, Self::Error>> + Send;
 

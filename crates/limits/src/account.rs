@@ -69,6 +69,11 @@ impl Account {
         Account(Arc::new(Ledger { limit, used, cached, parent }))
     }
 
+    /// Whether it has a clone, a child or a charge.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     pub fn limit(&self) -> usize {
         self.0.limit
     }

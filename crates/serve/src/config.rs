@@ -126,9 +126,12 @@ impl Config {
     }
 
     pub(crate) fn engine_tuning(&self) -> Tuning {
+        self.tuning.clone().with_limits(self.engine_limits())
+    }
+
+    pub(crate) fn engine_limits(&self) -> Limits {
         let Config { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease, .. } =
             *self;
-        let limits = Limits { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease };
-        self.tuning.clone().with_limits(limits)
+        Limits { page_bytes, view_bytes, buffer_bytes, window_bytes, max_subscriptions, lease }
     }
 }

@@ -26,6 +26,7 @@ use crate::named_shapes::NamedShapes;
 use crate::recent::RecentFrontiers;
 use crate::refusal::Refusal;
 use crate::registry::Registry;
+use crate::shares::Shares;
 use crate::watches::Watches;
 use crate::witnesses::{KnownCommits, Witnesses};
 
@@ -62,6 +63,7 @@ pub(crate) struct Front {
     pub forms: Forms,
     /// The groups on which narrowed queries' related rows depend.
     pub watches: Watches,
+    pub shares: Shares,
     pub lenses: Arc<Commons>,
     /// How many channels it has opened.
     pub channels: AtomicU64,
@@ -90,6 +92,7 @@ impl Front {
             scheduler: Scheduler::new(2 * config.tuning.turn.get(), 4 * config.tuning.turn.get()),
             forms: Forms::default(),
             watches: Default::default(),
+            shares: Default::default(),
             lenses: Commons::new(config.account.clone(), common.whole_rows.clone()),
             channels: AtomicU64::new(0),
             arrivals: Arrivals::with_places(1, config.arriving_queries),

@@ -69,6 +69,7 @@ mod scans;
 mod serve;
 mod shared;
 mod shared_log;
+mod shares;
 mod snapshot;
 mod source_snapshots;
 mod state;

@@ -42,7 +42,7 @@ impl Limits {
 
     /// The part that the groups of one subscription's related rows may take. It is also one user's share of what is kept
     /// about such groups.
-    pub(crate) fn related_bytes(&self) -> usize {
+    pub fn related_bytes(&self) -> usize {
         self.view_bytes / 8
     }
 

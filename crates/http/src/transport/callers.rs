@@ -34,8 +34,8 @@ const MAX_RECEIVED_BYTES: usize = 16 << 10;
 const NEWCOMER_BYTES: usize = 52 << 10;
 /// About what a queued response takes besides its body.
 const RESPONSE_BYTES: usize = 2048;
-/// What a connection that has authenticated is charged to the process's account.
-const CONNECTION_BYTES: usize = 11 << 10;
+/// What a connection that has authenticated is charged to the process's account. A WebSocket takes less, and HTTP/1.1 more.
+const CONNECTION_BYTES: usize = 16 << 10;
 
 /// The limits that all of a node's connections share.
 pub struct Callers {

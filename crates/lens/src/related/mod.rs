@@ -114,8 +114,7 @@ impl Lens {
             return Ok(());
         }
         Box::pin(async {
-            let (own, mut related) =
-                (self.own_rows(source, at, memory).await?, self.unrelated(source, memory)?);
+            let (own, mut related) = (self.own_rows(source, at, memory).await?, self.unrelated(source));
             Stage::new(self, source, &mut related.held, at).pass(&own).await?;
             memory.related = Some(self.watching(related, at)?);
             Ok(())
@@ -130,7 +129,7 @@ impl Lens {
         (at, after): (Position, Option<Cursor>),
         memory: &mut Memory,
     ) -> Result<Opened, S::Error> {
-        let (own, mut related) = (self.own_rows(source, at, memory).await?, self.unrelated(source, memory)?);
+        let (own, mut related) = (self.own_rows(source, at, memory).await?, self.unrelated(source));
         let (mut page, mut stage) =
             (RelatedPage::after(after.as_ref()), Stage::new(self, source, &mut related.held, at));
         let skipped = page.rows_to_skip(0).min(own.len());
@@ -162,9 +161,9 @@ impl Lens {
     }
 
     /// What it remembers of a result with no rows.
-    fn unrelated(&self, source: &impl Source, memory: &Memory) -> Result<Box<Related>, GivesUp> {
-        let charge = memory.account().reserve(Class::Work, 0).map_err(|_| GivesUp::TooManyRows)?;
-        Ok(Box::new(Related { held: Held::default(), watch: source.watch(), charge }))
+    fn unrelated(&self, source: &impl Source) -> Box<Related> {
+        let charge = source.share().open(Class::Work);
+        Box::new(Related { held: Held::default(), watch: source.watch(), charge })
     }
 
     /// Has it told of the changes after a position to the groups that it now depends on.

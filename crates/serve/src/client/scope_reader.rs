@@ -194,6 +194,10 @@ impl Source for ScopeReader<'_> {
         Box::new(self.client.front.watches.begin(self.narrowed.lens.plan(), self.client.shared.id))
     }
 
+    fn share(&self) -> sv_limits::Account {
+        self.client.front.shares.of(self.client.user, &self.client.front.config)
+    }
+
     fn are_many(&self, groups: usize) -> bool {
         self.client.front.config.tuning.fewest_groups.is_exceeded_by(groups)
     }

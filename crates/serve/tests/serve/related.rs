@@ -330,3 +330,23 @@ fn a_lens_gives_the_pages_and_the_events_that_the_engine_does() {
 fn so_does_a_lens_whose_clients_leave_and_come_back() {
     compare_all(true);
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_users_derived_lists_take_only_a_share_of_the_account() {
+    let (world, _) = tracker().await;
+    let serve = world.serve(Config { view_bytes: 64 << 10, ..Config::default() }).await;
+    let open = async |user, number| {
+        let mut subscription = list(&serve, &format!(" NARROWED BY id + 0 > -{number}")).await;
+        subscription.act_for(user);
+        live(&subscription).await
+    };
+    let mut feeds = Vec::new();
+    while serve.status().subscriptions <= 1 {
+        assert!(feeds.len() < 100, "no lens has given up");
+        feeds.push(open(7, feeds.len()).await);
+    }
+    assert!(feeds.len() > 3);
+    let before = serve.status().subscriptions;
+    let _other = open(8, 1000).await;
+    assert_eq!(serve.status().subscriptions, before);
+}

@@ -206,24 +206,22 @@ async fn one_users_lists_with_related_rows_are_refused_and_another_users_are_not
         let open = [json!({ "type": "open", "token": runaway, "shapes": [entries.pop()] })];
         let mut channel =
             Channel::open(&node.world.client, Transport::WebSocket, &[&open, &entries[..]].concat()).await;
-        while channel.ended.len() < 400 {
-            channel.step().await;
+        // A node that is short of CPU may close the channel first.
+        let mut frames: Vec<Value> = Vec::new();
+        while frames.len() < 400 && frames.last().is_none_or(|last| last["type"] == "ended") {
+            frames.push(next_of(&mut channel, &["ended", "closed"]).await);
         }
-        channel
+        (channel, frames)
     };
-    let channel = node.under_cap(resume_all).await;
-    assert!(
-        channel.ended.values().any(|it| it.to_string().contains("this user's queries")),
-        "{:?}",
-        channel.ended
-    );
-    let bystander = async {
-        let mut channel =
-            Channel::of(&node.world.client, Transport::WebSocket, Some(&other), &[&url(0)]).await;
-        node.world.sql("INSERT INTO notes VALUES (-1, 2, 'new')").await;
-        channel.changes().await
+    let (_channel, frames) = node.under_cap(resume_all).await;
+    assert!(frames.iter().any(|it| it.to_string().contains("this user's queries")), "{frames:?}");
+    let bystander = async || {
+        let page = bearer(&node.world, &other).get(&format!("{}&offset=-1", url(0))).await;
+        ensure!(page.status == 200, "{page:?}");
+        Ok(page)
     };
-    assert_eq!(node.under_cap(bystander).await.changes[&0].len(), 1);
+    let page = node.under_cap(eventually("the other user's list", PATIENCE, bystander)).await.unwrap();
+    assert_eq!(crate::ids(&page.messages()), [2, 2]);
     let [real, accounted] = node.sizes().await;
     println!("it has {real:.0} MiB, accounts for {accounted:.0}, and had {:.0} at most", node.peak_mib());
     node.await_warning(false).await;
