@@ -78,6 +78,12 @@ impl Holder {
         Holder { issued_at, ..self }
     }
 
+    /// Whether they differ only in when their tokens are good.
+    pub fn are_alike(one: Option<Holder>, other: Option<Holder>) -> bool {
+        let [one, other] = [one, other].map(|holder| holder.map(|it| it.during(None).issued(None)));
+        one == other
+    }
+
     /// Notes that the handle's stream has shown this token, and adds the earlier ones that no handle may have recorded.
     pub fn recalling(self, terms: &Terms, handle: Option<Handle>) -> Holder {
         let is_news = |(term, handle): &(Term, Handle)| {

@@ -100,9 +100,7 @@ impl Member {
         let mut memory = self.admission.serve.account().open(Class::Work);
         memory.record(MEMBER_BYTES);
         let renewed = Member::with(&self.admission, warrant, memory)?;
-        let stream =
-            |it: &Member| (it.shape.clone(), it.holder.map(|holder| holder.during(None).issued(None)));
-        if stream(&renewed) != stream(self) {
+        if renewed.shape != self.shape || !Holder::are_alike(renewed.holder, self.holder) {
             return Ok(Some(renewed));
         }
         let time_filter = self.grant.as_ref().and_then(|grant| grant.time_filter.get().cloned());

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use super::encoding::{encode, heartbeat};
 use super::frames::NodeFrame;
 use crate::access::gate::Gate;
+use crate::access::holder::Holder;
 use crate::access::rules::Permit;
 use crate::access::warrant::Warrant;
 use crate::link::call::{Call, with_home};
@@ -249,7 +250,12 @@ impl Record {
         shape.permit = permit;
         if let Some(resumption) = &mut shape.resumption {
             let former = resumption.name().clone();
-            resumption.warrant = warrant.clone();
+            let Warrant { shape, holder, .. } = std::mem::replace(&mut resumption.warrant, warrant.clone());
+            // Its worker orders a refetch, and so must the next. A shape with no rows yet has no handle to give that away,
+            // so it gets an offset that is always refused.
+            if shape != warrant.shape || !Holder::are_alike(holder, warrant.holder) {
+                resumption.start.offset = Offset::Through(Position::default());
+            }
             self.remember(former);
         }
         self.send(Order::Renew(id, Box::new(warrant)));

@@ -82,16 +82,19 @@ async fn respond(shapes: Shapes, mut question: Box<Question>) -> (Response, Opti
         warrant.holder.map(|holder| shapes.admission.recalling(holder, continuation.handle));
     let (shape, continuation) = (&warrant.shape, &*continuation);
     let answer = || shapes.answer(shape, continuation, grant.as_ref());
-    let answered = charged(
-        || Some(subject(shape, continuation)),
-        pin!(async {
+    let answered = {
+        let answering = pin!(async {
             match take_turn(&shapes.serve, &continuation.offset).await? {
                 Some(mut ticket) => ticket.run(pin!(shapes.serve.replanning(answer))).await,
                 None => shapes.serve.replanning(answer).await,
             }
-        }),
-    )
-    .await;
+        });
+        tokio::select! {
+            biased;
+            answered = charged(|| Some(subject(shape, continuation)), answering) => answered,
+            problem = shapes.break_silence(continuation.may_gzip) => Err(problem),
+        }
+    };
     let mut response = match answered {
         Ok(reply) => reply.into_response(shape, continuation, preferences, settings.cache_max_age),
         Err(problem) => {

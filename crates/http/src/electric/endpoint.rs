@@ -17,6 +17,7 @@ use super::exchange::Exchange;
 use super::polls::Polls;
 use super::reply::{Preferences, TICKET};
 use super::request::{Continuation, Mode};
+use super::silence::GRACE;
 use crate::access::gate::{Authorized, Gate};
 use crate::access::parameters::{NO_SUBSETS, Parameters};
 use crate::access::rules::Permit;
@@ -91,7 +92,8 @@ impl ShapeRequest {
             page_timeout,
             cache_max_age,
         };
-        let deadline = Some(Deadline(Instant::now() + 2 * heartbeat));
+        let is_live = continuation.mode != Mode::CatchUp;
+        let deadline = is_live.then(|| Deadline(Instant::now() + heartbeat + GRACE));
         let question = Box::new(Question {
             warrant,
             continuation,

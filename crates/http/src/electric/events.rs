@@ -6,18 +6,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use sv_model::Position;
 use sv_serve::{Chunk, Feed, Handle, PathChange, Refusal, Serve};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::relay::{Relays, Writer};
+use super::silence::{COMMENT_AFTER, KEEP_ALIVE};
 use crate::link::messages::Standing;
 use crate::stream::framer::Framer;
 use crate::transport::drain::Drain;
-
-/// An SSE comment. It keeps the connection open when the node cannot say that the client is up to date.
-const KEEP_ALIVE: Bytes = Bytes::from_static(b": keep-alive\n\n");
 
 /// It is kept apart from the future that runs it, which would hold each argument twice.
 pub struct Events {
@@ -75,6 +72,7 @@ impl Events {
                 }
             }
             let through = chunk.through.filter(|_| owes_heartbeat || framer.is_open());
+            let is_current = chunk.current;
             drop(chunk);
             if through.is_some() && !framer.is_open() && feed.is_stalled() {
                 writer.comment(KEEP_ALIVE, None).await;
@@ -82,13 +80,14 @@ impl Events {
                 let witness = framer.up_to_date_with(feed, through).await?;
                 (writer.mark.position, writer.mark.witness) = (through, witness);
                 writer.write(framer.take(), Standing::Resumable).await;
-                (sent, owes_heartbeat) = (Instant::now(), false);
+                // An idle client that resumes must not be left at the end of its first step.
+                (sent, owes_heartbeat) = (Instant::now(), owes_heartbeat && !is_current);
             }
             if is_last {
                 break;
             }
             let in_transaction = framer.is_open();
-            let (mut wants_position, mut may_sit) = (false, !in_transaction);
+            let (mut wants_position, mut has_commented, mut may_sit) = (false, false, !in_transaction);
             let outcome = loop {
                 let seat = (may_sit && !owes_heartbeat)
                     .then(|| relays.seat((feed, framer), (sent, writer), *expiry))
@@ -98,7 +97,7 @@ impl Events {
                         Some(seat) => {
                             poll_fn(|context| seat.poll_dismissed(context).map(|()| Wake::Dismissed)).await
                         }
-                        None if wants_position => Wake::Chunk(Box::pin(feed.now()).await),
+                        None if wants_position => Box::pin(find_position(feed, has_commented)).await,
                         None => Wake::Chunk(feed.next().await),
                     }
                 };
@@ -138,7 +137,8 @@ impl Events {
                 // The feed cannot report its position while the log is silent, or while a catch-up waits for
                 // the store.
                 let is_silent = owes_heartbeat && feed.is_waiting_for_log();
-                if is_silent || wants_position {
+                has_commented = is_silent || wants_position;
+                if has_commented {
                     writer.comment(KEEP_ALIVE, None).await;
                 }
                 wants_position = owes_heartbeat && !is_silent;
@@ -147,6 +147,14 @@ impl Events {
         }
         writer.end();
         Ok(())
+    }
+}
+
+/// That may take a read of the store. Unless the client has just had a comment, it gives up early, so that it gets one.
+async fn find_position(feed: &mut Feed, has_commented: bool) -> Wake {
+    match has_commented {
+        true => Wake::Chunk(feed.now().await),
+        false => timeout(COMMENT_AFTER, feed.now()).await.map_or(Wake::Timer, Wake::Chunk),
     }
 }
 

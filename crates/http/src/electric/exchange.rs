@@ -3,19 +3,22 @@
 //! On an edge, a request that has had no answer is simply asked again of another node. An event stream goes on there from
 //! its last `up-to-date`, unless it has been sent anything since.
 
+use std::future::pending;
 use std::time::Duration;
 
 use async_stream::try_stream;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::{BoxFuture, OptionFuture};
 use hyper::StatusCode;
 use sv_model::{Position, planted};
 use sv_serve::{Refusal, WITHDRAWN};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::request::Mode;
+use super::silence::{COMMENT_AFTER, HELD_UP, keep_alive};
 use crate::link::call::Call;
-use crate::link::conversation::Heard;
+use crate::link::conversation::{Conversation, Heard};
 use crate::link::messages::{Head, Mark, Write};
 use crate::link::orders::{Order, Question};
 use crate::stream::handle;
@@ -40,9 +43,17 @@ pub struct Exchange {
     is_events: bool,
     /// Whether the client has been sent the response's head.
     has_begun: bool,
-    /// How often it may still ask again, if a node to which it has been handed is unavailable. It is set from a handover
-    /// until the next answer.
-    retries: Option<u8>,
+    /// It is set from a handover until the next answer.
+    moving: Option<Box<Move>>,
+}
+
+struct Move {
+    /// How often it may still ask again, if a node to which it has been handed is unavailable.
+    retries: u8,
+    /// The wait for the next node, and whether the last is lost.
+    search: Option<BoxFuture<'static, Result<(Conversation, bool), Refusal>>>,
+    /// When a stream is next sent a comment, or a live request that has had no answer is refused.
+    due: Option<Instant>,
 }
 
 impl Exchange {
@@ -71,7 +82,7 @@ impl Exchange {
             has_drained: false,
             is_events,
             has_begun: false,
-            retries: None,
+            moving: None,
         })
     }
 
@@ -179,6 +190,11 @@ impl Exchange {
     /// Returns what the worker has sent, and deals with all else.
     async fn next(&mut self, outlet: Option<&Outlet>) -> Result<Heard, Refusal> {
         loop {
+            let (due, search) = self.moving.as_mut().map_or((None, None), |it| (it.due, it.search.as_mut()));
+            let is_searching = search.is_some();
+            let timer = async {
+                if let Some(due) = due { Box::pin(sleep_until(due)).await } else { pending().await }
+            };
             let heard = tokio::select! {
                 biased;
                 () = self.drain.begun(), if !self.has_drained => {
@@ -186,7 +202,15 @@ impl Exchange {
                     self.has_drained = true;
                     continue;
                 }
-                heard = self.call.next(outlet) => heard,
+                Some(found) = OptionFuture::from(search) => {
+                    self.go_on_with(found?)?;
+                    continue;
+                }
+                heard = self.call.next(outlet), if !is_searching => heard,
+                () = timer => match self.break_silence()? {
+                    Some(comment) => Heard::Write(comment),
+                    None => continue,
+                },
             };
             let is_due = matches!(heard, Heard::Ready) && self.call.take_offer();
             match (heard, &self.question) {
@@ -202,25 +226,60 @@ impl Exchange {
                     if self.can_go_on() && !(is_lost && self.call.may_be_fatal()) =>
                 {
                     // A retry takes it off its own node, so the move back must not earn it more.
-                    self.retries = self.retries.filter(|_| !is_lost).or(Some(RETRIES));
-                    Box::pin(self.call.hand_over()).await?;
-                    if is_lost { self.call.offer(1, true) } else { self.ask_again()? }
+                    let retries = self.moving.as_ref().filter(|_| !is_lost).map_or(RETRIES, |it| it.retries);
+                    self.leave(retries, None, is_lost);
                 }
                 (Heard::Ready, _) if is_due => self.ask_again()?,
                 (Heard::Head(head), _) => {
                     self.call.note_served();
-                    self.retries = self.retries.and_then(|left| left.checked_sub(1));
-                    self.retries.take_if(|_| head.status != StatusCode::SERVICE_UNAVAILABLE);
-                    let Some(left) = self.retries else { return Ok(Heard::Head(head)) };
-                    Box::pin(sleep(LONGEST_PAUSE / (1 << left))).await;
-                    Box::pin(self.call.hand_over()).await?;
-                    self.ask_again()?;
+                    self.moving
+                        .take_if(|it| it.retries == 0 || head.status != StatusCode::SERVICE_UNAVAILABLE);
+                    let Some(left) = self.moving.as_ref().map(|it| it.retries - 1) else {
+                        return Ok(Heard::Head(head));
+                    };
+                    self.leave(left, Some(LONGEST_PAUSE / (1 << left)), false);
                 }
                 (Heard::Leave { is_lost: true }, _) => return Err(BROKEN_OFF),
                 (Heard::Review | Heard::Ready | Heard::Standby(_) | Heard::Leave { .. }, _) => {}
                 (heard, _) => return Ok(heard),
             }
         }
+    }
+
+    fn leave(&mut self, retries: u8, pause: Option<Duration>, is_lost: bool) {
+        let successor = self.call.find_successor();
+        let search = async move {
+            OptionFuture::from(pause.map(sleep)).await;
+            Ok((successor.await?, is_lost))
+        };
+        let due = match self.has_begun {
+            true => Some(Instant::now() + COMMENT_AFTER)
+                .into_iter()
+                .chain(self.moving.as_ref().and_then(|it| it.due))
+                .min(),
+            false => self.question.as_ref().and_then(|it| it.deadline).map(|it| it.0),
+        };
+        self.moving = Some(Box::new(Move { retries, search: Some(Box::pin(search)), due }));
+    }
+
+    fn go_on_with(&mut self, (next, is_lost): (Conversation, bool)) -> Result<(), Refusal> {
+        self.moving.iter_mut().for_each(|it| it.search = None);
+        self.call.go_on_with(next);
+        if !is_lost {
+            return self.ask_again();
+        }
+        self.call.offer(1, true);
+        Ok(())
+    }
+
+    /// Gives a stream's comment, unless a worker has been asked. That has the state of the compression, and writes its own.
+    fn break_silence(&mut self) -> Result<Option<Write>, Refusal> {
+        let moving = self.moving.as_mut().zip(self.question.as_ref());
+        let (moving, question) = moving.filter(|_| self.has_begun).ok_or(HELD_UP)?;
+        moving.due = Some(Instant::now() + question.settings.heartbeat);
+        let has_no_worker = moving.search.is_some() || self.call.is_offered();
+        let comment = has_no_worker.then(|| keep_alive(self.call.mark(), question.continuation.may_gzip));
+        Ok(comment.inspect(|comment| self.call.set_mark(comment.mark)))
     }
 
     fn ask_again(&mut self) -> Result<(), Refusal> {

@@ -19,3 +19,4 @@ pub mod relay;
 pub mod reply;
 pub mod request;
 pub mod shapes;
+mod silence;

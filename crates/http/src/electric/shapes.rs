@@ -1,5 +1,7 @@
 //! Answers a request for a shape: once it is admitted, sends a page of rows or the changes since.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,13 +9,14 @@ use std::time::Duration;
 use async_stream::try_stream;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use sv_model::{Position, SourceHistory};
 use sv_query::Shape;
 use sv_serve::{
     Asked, Chunk, Feed, FirstSync, Handle, Received, Refusal, Rejection, Resumption, Serve, Snapshot,
     Subscription,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access::cipher::Cipher;
 use crate::access::holder::sealed;
@@ -28,6 +31,7 @@ use crate::electric::page_start::{FoundPage, KnownCursors, PageStart};
 use crate::electric::relay::{Relays, Writer};
 use crate::electric::reply::Reply;
 use crate::electric::request::{Continuation, Mode};
+use crate::electric::silence::{COMMENT_AFTER, GRACE, HELD_UP, keep_alive};
 use crate::link::line::Line;
 use crate::link::messages::Mark;
 use crate::link::orders::{Question, Settings};
@@ -40,9 +44,6 @@ use crate::transport::drain::Drain;
 use crate::transport::gzip::Gzip;
 use crate::transport::jitter::jittered;
 use crate::transport::problem::Problem;
-
-const HELD_UP: Refusal =
-    Refusal::Unavailable("this shape's changes are held up, as by a locked table or a backlog");
 
 /// An event stream whose client compares the time ends after this long, so that its next request meets the user's budget.
 const TIME_FILTER_STREAM: Duration = Duration::from_secs(30);
@@ -65,13 +66,13 @@ pub struct Shapes {
     cipher: Cipher,
     /// An event stream writes to it by itself.
     line: Line,
-    /// Where another worker has left the event stream.
-    mark: Option<Mark>,
+    /// Where another worker has left the event stream, and whether the stream now writes for itself.
+    mark: Option<Mutex<(Mark, bool)>>,
     reached: Option<(SourceHistory, Position)>,
     drain: Drain,
     asked: Instant,
     /// [`Question::deadline`].
-    deadline: Instant,
+    deadline: Option<Instant>,
 }
 
 impl Shapes {
@@ -92,11 +93,35 @@ impl Shapes {
             page_timeout,
             cipher,
             line,
-            mark,
+            mark: mark.map(|mark| Mutex::new((mark, false))),
             reached,
             drain,
             asked,
-            deadline: question.deadline.map_or(asked + 2 * heartbeat, |it| it.0),
+            deadline: question.deadline.map(|it| it.0),
+        }
+    }
+
+    /// Run it beside [`Shapes::answer`]. It keeps a stream that has begun alive, and gives any other live request's refusal.
+    pub async fn break_silence(&self, may_gzip: bool) -> Problem {
+        match (&self.mark, self.deadline) {
+            (Some(mark), _) => match Box::pin(self.keep_alive(mark, may_gzip)).await {},
+            (None, Some(deadline)) => sleep_until(deadline).await,
+            (None, None) => pending().await,
+        }
+        HELD_UP.into()
+    }
+
+    async fn keep_alive(&self, mark: &Mutex<(Mark, bool)>, may_gzip: bool) -> Infallible {
+        sleep(COMMENT_AFTER).await;
+        loop {
+            if let (mark, false) = &mut *mark.lock()
+                && self.line.has_room()
+            {
+                let write = keep_alive(*mark, may_gzip);
+                *mark = write.mark;
+                self.line.write_now(write);
+            }
+            sleep(self.heartbeat).await;
         }
     }
 
@@ -352,7 +377,11 @@ impl Shapes {
             if self.mark.is_some() && continuation.handle.map(bare) != Some(bare(handle)) {
                 return Err(Refusal::overtaken());
             }
-            let mut mark = self.mark.unwrap_or_default();
+            let mut mark = self.mark.as_ref().map_or_else(Mark::default, |mark| {
+                let (mark, has_writer) = &mut *mark.lock();
+                *has_writer = true;
+                *mark
+            });
             mark.gzip = mark.gzip.or(continuation.may_gzip.then(Gzip::default));
             let mut events = Box::new(Events {
                 serve: self.serve.clone(),
@@ -371,11 +400,11 @@ impl Shapes {
             // Clients adopt this offset at once, so any later one would skip rows if the stream broke.
             return Ok((Offset::Through(after), false, body));
         }
-        let jitter = self.heartbeat - jittered(self.heartbeat);
-        let deadlines = [self.heartbeat + jitter, 2 * jitter].map(|earlier| {
-            let at = self.deadline.checked_sub(earlier).unwrap_or(self.asked);
-            expiry.map_or(at, |expiry| expiry.min(at))
-        });
+        let wait = jittered(self.heartbeat);
+        let arrived = self.deadline.and_then(|deadline| deadline.checked_sub(self.heartbeat + GRACE));
+        let due = arrived.unwrap_or_else(Instant::now) + wait;
+        let later = self.deadline.into_iter().fold(due + wait, Instant::min);
+        let deadlines = [due, later].map(|at| expiry.map_or(at, |expiry| expiry.min(at)));
         let (chunk, end) = wait_for_changes(&mut feed, after, mode, deadlines, &self.drain).await?;
         if mode == Mode::CatchUp && chunk.current && self.serve.is_source_past(end) {
             drop((chunk, feed));

@@ -135,13 +135,8 @@ impl Call {
         self.current.0.set_role(Role::Lasting(self.standby.as_ref().map(|it| it.0.clone())));
     }
 
-    /// Ends the conversation, of which nothing more reaches the client, and begins another from its mark. The caller must
-    /// then send the order that it begins with, or make an [offer](Call::offer).
-    pub async fn hand_over(&mut self) -> Result<(), Refusal> {
-        self.find_successor().await.map(|next| self.go_on_with(next))
-    }
-
-    /// The first half of [`Call::hand_over`], which waits while there is no node. Do not call [`Call::next`] meanwhile.
+    /// Finds the conversation to [go on with](Call::go_on_with), and waits while there is no node. Do not call [`Call::next`]
+    /// meanwhile.
     pub fn find_successor(&mut self) -> impl Future<Output = Result<Conversation, Refusal>> + use<> {
         let edge = self.edge.clone().expect("only an edge's calls are told to leave");
         let standby = self.standby.take().filter(|it| edge.placement.lock().is_usable(&it.0.link));
@@ -154,7 +149,8 @@ impl Call {
         }
     }
 
-    /// The second half.
+    /// Ends the conversation, of which nothing more reaches the client, and begins the next from its mark. The caller must
+    /// then send the order that it begins with, or make an [offer](Call::offer).
     pub fn go_on_with(&mut self, next: Conversation) {
         next.0.set_role(Role::Brief);
         // A standby is told nothing, so its link may have ended just now.
@@ -190,6 +186,10 @@ impl Call {
     /// Says that its worker has admitted all its queries.
     pub fn note_served(&mut self) {
         self.is_suspect = false;
+    }
+
+    pub fn is_offered(&self) -> bool {
+        self.is_offered
     }
 
     /// Whether [`Heard::Ready`] calls for the order to begin. It may answer an offer that a handover has overtaken.

@@ -123,7 +123,7 @@ pub struct Question {
     pub continuation: Continuation,
     pub preferences: Preferences,
     pub settings: Settings,
-    /// Two heartbeats after the request arrived, which is the longest that a poll waits. A move does not change it.
+    /// When a live request gets a 503 if it has had no other answer, whatever it is waiting for. A move does not change it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline: Option<Deadline>,
     /// It is set if the request goes on with an event stream that another worker began.

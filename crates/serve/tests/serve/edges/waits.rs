@@ -1,5 +1,8 @@
 //! One wait, for a client or for a node, stops nothing else.
 
+use std::io::Write;
+
+use http_body_util::BodyExt;
 use tokio::time::Instant;
 
 use super::*;
@@ -107,6 +110,98 @@ async fn a_long_poll_is_answered_within_a_heartbeat_however_often_it_moves() {
     tokio::select! {
         response = poll => assert_eq!(response.expect("it is silent").status(), 200),
         () = move_about => {}
+    }
+}
+
+/// A move waits for the store. The streams are also moved meanwhile, and at last have no node for a while.
+#[tokio::test(start_paused = true)]
+async fn no_live_request_is_silent_while_its_changes_are_held_up() {
+    for (is_stream, coding) in [(false, "identity"), (true, "identity"), (true, "gzip")] {
+        let rig = Rig::with_spares(false).await;
+        let url = url(&visible_to(0));
+        let synced = rig.door.get(&format!("{url}&offset=now"), "identity").await;
+        let [handle, offset] = ["handle", "offset"].map(|it| &synced.headers()[format!("electric-{it}")]);
+        let (handle, offset) = (handle.to_str().unwrap(), offset.to_str().unwrap());
+        let url = format!("{url}&live=true&live_sse={is_stream}&handle={handle}&offset={offset}");
+        let longest = http_config().heartbeat + Duration::from_secs(5) + MOMENT;
+        let mut text = flate2::write::GzDecoder::new(Vec::new());
+        let listen = async {
+            loop {
+                let mut body = timeout(longest, rig.door.get(&url, coding)).await.unwrap().into_body();
+                while let Some(frame) = timeout(longest, body.frame()).await.expect("it is silent") {
+                    let bytes = frame.unwrap().into_data().unwrap();
+                    (coding == "gzip").then(|| text.write_all(&bytes).unwrap());
+                }
+                if is_stream {
+                    return;
+                }
+            }
+        };
+        let harm = async {
+            pass_time(&rig.world, 1).await;
+            rig.world.0.lock().delay = Some(Box::new(|| Duration::from_secs(600)));
+            rig.world.commit([put(TEAM_PROJECTS, 2, 1, 7)]);
+            let (open, cut) = (Wire::Open, Wire::Cut);
+            for (wires, seconds) in [([open; 2], 70), ([cut; 2], 8), ([open; 2], 70), ([cut; 2], 8)] {
+                rig.set(wires);
+                pass_time(&rig.world, seconds).await;
+            }
+        };
+        let began = Instant::now();
+        tokio::select! {
+            () = listen => assert!(began.elapsed() > Duration::from_secs(140), "the stream has ended early"),
+            () = harm => assert!(!is_stream, "a stream ends with the second node that has not served it"),
+        }
+        if coding == "gzip" {
+            text.finish().expect("the checksum covers the comments of the edge and of the workers");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_stream_that_resumes_is_told_at_once_how_far_it_has_come() {
+    let rig = Rig::with(false, || Config { page_bytes: 100, ..Config::default() }).await;
+    let url = url("project = 1 AND assignee = 1");
+    let synced = rig.door.get(&format!("{url}&offset=now"), "identity").await;
+    let [handle, offset] = ["handle", "offset"].map(|it| &synced.headers()[format!("electric-{it}")]);
+    pass_time(&rig.world, 2 * Config::default().linger.as_secs()).await;
+    let commits =
+        (0..100).map(|id| rig.world.commit([put(TASKS, 2 * id, 1, 0), put(TASKS, 2 * id + 1, 0, 1)]));
+    let last = commits.max().unwrap();
+    sleep(MOMENT).await;
+    let (handle, offset) = (handle.to_str().unwrap(), offset.to_str().unwrap());
+    let url = format!("{url}&live=true&live_sse=true&handle={handle}&offset={offset}");
+    let body = rig.door.get(&url, "identity").await.into_body().into_data_stream();
+    let pieces: Vec<_> = body.take_until(sleep(10 * MOMENT)).map(Result::unwrap).collect().await;
+    let text = String::from_utf8(pieces.concat()).unwrap();
+    assert!(text.contains(&format!("\"{last}_")), "{text}");
+}
+
+/// The node that is lost never hears of the second token.
+#[tokio::test(start_paused = true)]
+async fn a_shape_with_no_rows_yet_is_not_opened_for_the_next_user_after_a_handover() {
+    for (user, expected) in [(1, "page"), (2, "ended 409")] {
+        let rig = Rig::with_spares(false).await;
+        let file = "shapes.mine = { table = 'tasks', where = 'project = $1', params = [{ claim = 'sub' }] }";
+        let door = Door::with_shapes(Upstream::Edge(rig.edge.clone()), rig.world.clone(), file);
+        rig.set([Wire::Open, Wire::Cut]);
+        pass_time(&rig.world, 1).await;
+        rig.world.0.lock().delay = Some(Box::new(|| Duration::from_secs(60)));
+        let mut channel = door.channels.open().unwrap();
+        let shape = json!({ "id": 0, "url": "/v1/shapes/mine", "offset": "-1" });
+        send(&channel, json!({ "type": "open", "token": token(1), "shapes": [shape] }));
+        frames_during(&mut channel, &rig.world, 3).await;
+        rig.set([Wire::Held, Wire::Cut]);
+        send(&channel, json!({ "type": "token", "token": token(user) }));
+        frames(&mut channel).await;
+        rig.world.0.lock().delay = None;
+        rig.set([Wire::Cut, Wire::Open]);
+        let all = frames_during(&mut channel, &rig.world, 3).await;
+        let told = all.iter().filter(|it| it["id"] == 0).map(|it| match it["status"].as_u64() {
+            Some(status) => format!("ended {status}"),
+            None => it["type"].as_str().unwrap().into(),
+        });
+        assert_eq!(Vec::from_iter(told), [expected]);
     }
 }
 
