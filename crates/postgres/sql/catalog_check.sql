@@ -104,7 +104,6 @@ BEGIN
 END $$;
 
 -- The tables that are not watched yet, or that have a changed object in one of the buckets.
-DROP FUNCTION IF EXISTS @name@.changed_tables;
 CREATE FUNCTION @name@.changed_tables(buckets int[] DEFAULT @name@.all_buckets()) RETURNS oid[] LANGUAGE plpgsql STABLE
 SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET enable_nestloop = off SET jit = off AS $$
 DECLARE
@@ -273,7 +272,6 @@ $$;
 -- writers too. What is found then has no position, and ends the history.
 --
 -- Whatever is after that position committed after the time `since`, which an older engine does not give.
-DROP FUNCTION IF EXISTS @name@.check_catalog;
 CREATE FUNCTION @name@.check_catalog(slot text, walsender int, writer xid[], after int8, skips_harmless bool DEFAULT false,
   since timestamptz DEFAULT 'infinity')
 RETURNS json LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$

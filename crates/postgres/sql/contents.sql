@@ -16,5 +16,5 @@ SELECT classid, objid, is_marked AND CASE classid
       OR (SELECT count(*) = 2 FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
         WHERE relnamespace = n.oid AND relname = 'settings' AND (attnum, attname) IN ((1, 'secret'), (2, 'version'))) OFFSET 0) mark(is_marked)
   WHERE nspname = '@name@'
-    -- See major_upgrades.sql.
+    -- Version 39 made this view when it was needed. See major_upgrades.sql.
     AND NOT EXISTS (SELECT FROM pg_class c WHERE classid = 'pg_class'::regclass AND c.oid = objid AND relname = 'pg_upgrade_guard' AND relkind = 'm')

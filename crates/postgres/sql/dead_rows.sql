@@ -200,7 +200,6 @@ BEGIN
 END $$;
 
 -- Each table that has more dead links than were accounted for, or in whose count a new one may hide.
-DROP FUNCTION IF EXISTS @name@.find_passing_children;
 CREATE FUNCTION @name@.find_passing_children() RETURNS SETOF oid LANGUAGE plpgsql AS $$
 DECLARE
   suspect oid;

@@ -47,7 +47,7 @@ BEGIN
     EXECUTE statement;
   END LOOP;
   DROP SCHEMA IF EXISTS @name@;
-  PERFORM set_config('lock_timeout', patience, true);
+@drop_guard@  PERFORM set_config('lock_timeout', patience, true);
 EXCEPTION WHEN dependent_objects_still_exist THEN
   GET STACKED DIAGNOSTICS dependents = PG_EXCEPTION_DETAIL;
   RAISE USING ERRCODE = 'SV002', MESSAGE = format('the engine cannot drop the schema @name@ without what it did not make: %s. '

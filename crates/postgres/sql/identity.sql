@@ -168,7 +168,6 @@ BEGIN
 END $$;
 
 -- Applies `keep_writable` and `withdraw_without_identity` to the `prepared_tables`. Returns false if one could not be locked.
-DROP FUNCTION IF EXISTS @name@.keep_all_writable;
 CREATE FUNCTION @name@.keep_all_writable(relations oid[], is_monitor bool DEFAULT false) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
   published oid;

@@ -7,6 +7,8 @@ SELECT json_build_object(
     WHERE relnamespace = n.oid AND relname IN ('settings', 'judged', 'facts', 'vouched', 'vouched_run', 'cleared', 'given_up')),
   'has_only_tables', (SELECT bool_and(classid = 'pg_class'::regclass) IS TRUE FROM (
 @contents@) contents WHERE is_ours),
+  'lacks_keys', EXISTS (SELECT FROM pg_class c WHERE relnamespace = n.oid AND relname IN ('followed', 'watched', 'harmless_writers', 'lives')
+    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisprimary)),
   -- What `with_grants` gives. A right that PUBLIC has does not count, since `repair` revokes it.
   'has_rights', pg_has_role(nspowner, 'USAGE') OR has_schema_privilege(n.oid, 'USAGE') AND NOT EXISTS (SELECT FROM (
 @contents@) contents

@@ -227,7 +227,6 @@ $$;
 -- Refuses the table if two of its rows have one key. This is a read as in reads.sql, and `reader` is the call that
 -- `open_reader` returned. It raises `lock_not_available` if a migration has got in its way. It uses no index, since one that
 -- was switched off lacks rows. `slice` is a condition on the table `t`.
-DROP FUNCTION IF EXISTS @name@.refuse_duplicates;
 CREATE FUNCTION @name@.refuse_duplicates(root oid, reader text, slice text DEFAULT 'true') RETURNS void LANGUAGE plpgsql
 SET enable_indexscan = off SET enable_indexonlyscan = off SET enable_bitmapscan = off SET enable_seqscan = on AS $$
 DECLARE

@@ -46,6 +46,16 @@ DO $$ BEGIN
   END IF;
   PERFORM set_config('@name@.quiet', md5(secret || pg_current_xact_id()), true) FROM @name@.settings;
 END $$;
+-- Earlier versions had other arguments or results for these, and a restore can leave several of each.
+DO $$
+DECLARE
+  former regprocedure;
+BEGIN
+  FOR former IN SELECT oid FROM pg_proc WHERE pronamespace = '@name@'::regnamespace
+      AND proname IN ('changed_tables', 'check_catalog', 'find_passing_children', 'keep_all_writable', 'refuse_duplicates') LOOP
+    EXECUTE format('DROP FUNCTION %s', former);
+  END LOOP;
+END $$;
 -- `channel` is the value that `events_publication_version` had when the history began.
 ALTER TABLE @name@.settings ADD IF NOT EXISTS channel text, DROP IF EXISTS ignores_messages;
 

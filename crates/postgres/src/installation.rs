@@ -39,6 +39,7 @@ const SCRIPTS: &[&str] = &[
     include_str!("../sql/temporary.sql"),
     include_str!("../sql/reads.sql"),
     include_str!("../sql/leftovers.sql"),
+    include_str!("../sql/clean_restores.sql"),
     include_str!("../sql/repair.sql"),
 ];
 const EVENT_TRIGGERS: &str = include_str!("../sql/event_triggers.sql");
@@ -90,6 +91,8 @@ struct Inventory {
     has_tables: bool,
     /// As on a subscriber, where the tables have our names but not our types.
     has_only_tables: bool,
+    /// As after a restore that stopped before the indexes. The scripts add none to a table that exists.
+    lacks_keys: bool,
     has_rights: bool,
     /// Whether a role with fewer rights has added a function, a table or a trigger, which we would run.
     has_foreign_objects: bool,
@@ -145,7 +148,9 @@ impl Condition {
         };
         condition.has_rights = found.has_rights;
         condition.schema = match found.version {
-            _ if found.has_foreign_objects || found.has_only_tables => SchemaState::Broken,
+            _ if found.has_foreign_objects || found.has_only_tables || found.lacks_keys => {
+                SchemaState::Broken
+            }
             Some(VERSION) if !found.is_as_installed => SchemaState::Broken,
             _ if !found.has_tables => SchemaState::Missing,
             Some(VERSION..) if found.publishes_events && found.has_rights => SchemaState::Current,
@@ -180,6 +185,7 @@ impl Condition {
 fn render(target: &Target, script: &str) -> String {
     let script = script
         .replace("@damage@", DAMAGE)
+        .replace("@drop_guard@", include_str!("../sql/drop_guard.sql"))
         .replace("@clock@", &Clock::TABLE.0.to_string())
         .replace("@former_identities@", FORMER_IDENTITIES)
         .replace("@others_objects@", OTHERS_OBJECTS)

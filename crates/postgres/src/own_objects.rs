@@ -1,6 +1,15 @@
 //! The names of the tables, sequences and functions that the engine installs, for `sql/contents.sql`. They are read from
 //! the scripts, so that no list has to be kept in step with those.
 
+/// The functions that only earlier releases made, each with the name of its first argument. A restore can leave them beside
+/// ours, where no checksum vouches for them.
+const FORMER_FUNCTIONS: [(&str, &str); 4] = [
+    ("has_older_publication", ""),
+    ("identity_lock_mode", ""),
+    ("may_have_other_subscribers", ""),
+    ("set_identity_in_catalog", "relation"),
+];
+
 /// Fills in `@relations@`, `@functions@` and `@signatures@` with what `scripts` create.
 pub fn fill_in(template: &str, scripts: &[&str]) -> String {
     let (mut relations, mut functions, mut signatures) = (Vec::new(), Vec::new(), Vec::new());
@@ -19,6 +28,10 @@ pub fn fill_in(template: &str, scripts: &[&str]) -> String {
                 relations.push(format!("('{name}', '{{{}}}')", Vec::from_iter(columns).join(",")));
             }
         }
+    }
+    for (name, argument) in FORMER_FUNCTIONS {
+        functions.push(name);
+        signatures.push(format!("{name}({argument}"));
     }
     template
         .replace("@relations@", &relations.join(", "))
@@ -44,6 +57,8 @@ CREATE UNLOGGED SEQUENCE IF NOT EXISTS @name@.s;
 CREATE OR REPLACE FUNCTION @name@.f(root oid, n int) RETURNS void;
 CREATE FUNCTION @name@.g(OUT n int) RETURNS int;";
         let filled = fill_in("@relations@ | @functions@ | @signatures@", &[script]);
-        assert_eq!(filled, "('t', '{a,b}'), ('s', '{}') | f,g | f(root,g(");
+        let names = FORMER_FUNCTIONS.map(|it| it.0).join(",");
+        let former = FORMER_FUNCTIONS.map(|(name, argument)| format!("{name}({argument}")).join(",");
+        assert_eq!(filled, format!("('t', '{{a,b}}'), ('s', '{{}}') | f,g,{names} | f(root,g(,{former}"));
     }
 }

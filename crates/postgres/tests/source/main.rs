@@ -27,6 +27,7 @@ mod covered_up;
 mod cut_blocks;
 mod deadlocks;
 mod detaching;
+mod dumps;
 mod follower;
 mod former_identities;
 mod grants;

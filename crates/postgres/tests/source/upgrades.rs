@@ -86,7 +86,7 @@ async fn pg_upgrade_refuses_while_it_would_make_updates_fail() -> Result<()> {
     Ok(())
 }
 
-const IS_GUARDED: &str = "SELECT to_regclass('sharedview.pg_upgrade_guard') IS NOT NULL";
+const IS_GUARDED: &str = "SELECT to_regclass('sharedview_pg_upgrade.guard') IS NOT NULL";
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_guard_against_pg_upgrade_comes_and_goes_with_the_need_for_it() -> Result<()> {
@@ -116,7 +116,8 @@ async fn the_guard_against_pg_upgrade_comes_and_goes_with_the_need_for_it() -> R
         let identity = follower.stop(&postgres).await?;
         assert_eq!(Follower::open(&url, Catalog::default()).await?.stop(&postgres).await?, identity);
         uninstall(&Config::new(postgres.url())).await?;
-        until(&postgres, "SELECT to_regnamespace('sharedview') IS NULL").await?;
+        until(&postgres, "SELECT NOT EXISTS (SELECT FROM pg_namespace WHERE nspname ~ '^sharedview')")
+            .await?;
     }
     Ok(())
 }

@@ -242,5 +242,6 @@ macro_rules! upgrades {
     };
 }
 
+upgrades!(from_abec9e5b, "abec9e5b");
 upgrades!(from_4bf6f264, "4bf6f264");
 upgrades!(from_e2cbe868, "e2cbe868");

@@ -1,0 +1,38 @@
+-- `pg_restore --clean` drops what the dump lists, and then fails at `DROP SCHEMA` if anything else is there. So this schema
+-- is closed: it has the tables, sequences and function signatures of version 39, whenever it is looked at. Whatever is new, or
+-- comes and goes, belongs in a schema of its own, and reaches this one only by name, from a function's body, where Postgres
+-- records no dependency. major_upgrades.sql has an example.
+--
+-- Dumps from before version 39 list less. They do not list this event trigger either, so it outlasts the others, and
+-- drops what they leave. It calls none of our functions, which are going.
+CREATE OR REPLACE FUNCTION @name@.drop_unlisted() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+DECLARE
+  statement text;
+BEGIN
+  -- A restore drops tables, then functions, and then schemas. Without this table, the rest is of no use to any engine.
+  IF to_regclass('@name@.settings') IS NOT NULL THEN RETURN; END IF;
+  FOR statement IN SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+      WHERE pronamespace = '@name@'::regnamespace AND tgname IN ('@name@_truncated', '@name@_unchecked', 'skip_restored_rows') LOOP
+    EXECUTE statement;
+  END LOOP;
+  IF TG_TAG <> 'DROP SCHEMA' THEN RETURN; END IF;
+  DROP EVENT TRIGGER @name@_restoring;
+  FOREACH statement IN ARRAY ARRAY(SELECT format('DROP %s %s', replace(type, 'function', 'routine'), string_agg(identity, ', ')) FROM (
+@contents@) contents, pg_identify_object(classid, objid, 0) WHERE is_ours GROUP BY type ORDER BY type DESC) LOOP
+    EXECUTE statement;
+  END LOOP;
+EXCEPTION WHEN OTHERS THEN
+  -- The command may be the application's. If it is a restore's, Postgres will say what is in its way.
+  NULL;
+END $$;
+
+DO $$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = '@name@_restoring') THEN
+    CREATE EVENT TRIGGER @name@_restoring ON ddl_command_start WHEN TAG IN ('DROP FUNCTION', 'DROP SCHEMA') EXECUTE FUNCTION @name@.drop_unlisted();
+    ALTER EVENT TRIGGER @name@_restoring ENABLE ALWAYS;
+  END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+  -- Without its trigger, the function would itself be left behind.
+  DROP FUNCTION @name@.drop_unlisted();
+END $$;
