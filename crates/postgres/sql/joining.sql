@@ -74,6 +74,16 @@ BEGIN
   PERFORM set_config('synchronous_commit', 'off', true);
   PERFORM @name@.run_and_account(coalesce(relation, root), CASE WHEN relation IS NULL THEN @name@.publication_preparations(root)
     ELSE ARRAY(SELECT statement FROM @name@.relation_preparations(ARRAY[relation])) END);
+  IF relation IS NOT NULL OR NOT EXISTS (SELECT FROM pg_trigger
+    WHERE tgrelid = ANY (@name@.members(root)) AND tgname IN ('@name@_truncated', '@name@_unchecked')) THEN RETURN; END IF;
+  -- See clean_restores.sql.
+  BEGIN
+    PERFORM @name@.run_without_triggers(ARRAY(SELECT format('ALTER EVENT TRIGGER %I RENAME TO @name@_restore_%s', evtname,
+      left(gen_random_uuid()::text, 6)) FROM pg_event_trigger WHERE evtfoid = to_regprocedure('@name@.drop_unlisted()')));
+  EXCEPTION WHEN insufficient_privilege OR lock_not_available OR undefined_object THEN
+    -- If another join is renaming it, that serves as well.
+    NULL;
+  END;
 END $$;
 
 -- Whether Postgres can convert the table's definition to UTF-8.

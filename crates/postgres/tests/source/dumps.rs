@@ -102,6 +102,7 @@ impl Database {
             self.run(&format!("{CLEAN} {how}")).await?;
         }
         self.sync(&["deferred", "orders"]).await?;
+        self.run("pg_dump -U app postgres > owners.sql").await?;
         self.uninstall().await
     }
 
@@ -170,7 +171,7 @@ mod of_releases {
 for_roles!(a_failed_restore_of_this_builds_dump_is_mended, None, ROLES, 17, is_mended_after_failures);
 
 async fn is_mended_after_failures(database: &Database) -> Result<()> {
-    let mixed = "psql -c 'DROP EVENT TRIGGER IF EXISTS sharedview_restoring'";
+    let mixed = "psql -c 'DROP FUNCTION IF EXISTS sharedview.drop_unlisted CASCADE'";
     let script = format!("{CLEAN} -f - dump");
     // The application's own objects are then put back, so that only ours are left damaged.
     let application = format!("{CLEAN} --schema public -d postgres dump");
@@ -226,4 +227,35 @@ async fn the_application_can_update_any_copy_on_18() -> Result<()> {
         new.execute("DROP DATABASE copy WITH (FORCE)").await?;
     }
     Ok(())
+}
+
+/// Syncs tables that the dump lacks, and which the restore therefore leaves, though not the functions of our triggers on them.
+async fn restores_beside_later_tables(database: &Database) -> Result<()> {
+    for (table, definition) in [
+        ("later", "(id int PRIMARY KEY DEFERRABLE)"),
+        (
+            "parts",
+            "(id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE part PARTITION OF parts DEFAULT",
+        ),
+    ] {
+        let create = format!(
+            "SET ROLE app; CREATE TABLE {table} {definition}; RESET ROLE; SELECT sharedview.admit(NULL::{table})"
+        );
+        database.postgres.execute(&create).await?;
+        if database.role == Role::Admitted {
+            database.postgres.execute(&format!("GRANT SELECT ON {table} TO engine")).await?;
+        }
+        database.sync(&[table]).await?;
+        database.run(&format!("{CLEAN} --single-transaction -d postgres dump")).await?;
+    }
+    database.sync(&[]).await
+}
+
+for_roles!(a_clean_restore_beside_later_tables, None, WITH_EVENT_TRIGGERS, 18, restores_beside_later_tables);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "cannot drop function sharedview.on_unchecked_write()")]
+async fn known_issue_without_event_triggers_a_later_table_fails_a_clean_restore() {
+    let database = Database::dumped(None, 18, Role::Owner).await.unwrap();
+    restores_beside_later_tables(&database).await.unwrap();
 }
