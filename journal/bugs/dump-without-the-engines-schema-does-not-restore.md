@@ -39,3 +39,9 @@ We made each of two layouts by hand on Postgres 18, in a database that the engin
 An event trigger belongs to no schema, so `pg_dump --exclude-schema` always writes it. Its function does belong to one, and the operator can exclude any. The restore then fails at the trigger.
 
 A model checked this as a sceptic at `4bf6f264`, on Postgres 18. It also put the function in `pg_catalog`, which nobody need exclude. That is worse, since `pg_dump` never writes that schema, and the restore failed with `function f_pg_catalog() does not exist`. Only a member of an extension is left out, and that layout is above, with what it breaks. So the proof holds for an engine that has event triggers and is not an extension. The restore fails loudly, and the dump has all the rows.
+
+## A later look
+
+A review at `abec9e5b` pointed out that the proof does not cover the reported case, since the second schema did make both dumps restore. That layout was still not built. It conflicts with [clean restores](../clean-restores.md): a function of ours in the application's schema would fail `DROP SCHEMA` for every earlier dump, and the last release needs `sharedview.facts` where it is while an upgrade is under way.
+
+Two ideas fit the closed schema, and neither has been tried. A second schema could make stand-ins for `facts` and the triggers' functions during a restore that lacks them, as [the guard's index](schema-dump-on-18-makes-the-applications-updates-fail.md) runs code. And the triggers on the application's tables could call us by name from their `WHEN` clause, with a built-in function as their body, so that they depend on nothing.

@@ -50,6 +50,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @name@.prepare(root oid, relation oid, patience text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   mode text;
+  clearing name;
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_class WHERE oid = coalesce(relation, root)) THEN RETURN; END IF;
   IF relation IS NULL THEN
@@ -78,8 +79,9 @@ BEGIN
     WHERE tgrelid = ANY (@name@.members(root)) AND tgname IN ('@name@_truncated', '@name@_unchecked')) THEN RETURN; END IF;
   -- See clean_restores.sql.
   BEGIN
-    PERFORM @name@.run_without_triggers(ARRAY(SELECT format('ALTER EVENT TRIGGER %I RENAME TO @name@_restore_%s', evtname,
-      left(gen_random_uuid()::text, 6)) FROM pg_event_trigger WHERE evtfoid = to_regprocedure('@name@.drop_unlisted()')));
+    FOR clearing IN SELECT evtname FROM pg_event_trigger WHERE evtfoid = to_regprocedure('@name@.drop_unlisted()') LOOP
+      EXECUTE format('ALTER EVENT TRIGGER %I RENAME TO @name@_restore_%s', clearing, left(gen_random_uuid()::text, 6));
+    END LOOP;
   EXCEPTION WHEN insufficient_privilege OR lock_not_available OR undefined_object THEN
     -- If another join is renaming it, that serves as well.
     NULL;
