@@ -9,3 +9,4 @@
 **Fix.** Each is now a branch of its own. [The design](../loops-that-never-stop.md) has the details. A client that waits for a node costs a heartbeat every 2 s.
 
 **Tests.** `changes_go_on_while_a_shape_is_being_authorised` and `a_channel_has_heartbeats_while_its_edge_has_no_node`. `a_shape_that_is_withdrawn_while_it_is_being_authorised_is_sent_no_row` guards against a leak that the fix could have brought.
+Its first version passed without that guard, since the new definition reached the edge only with the shape's rows. It now waits for the edge to have it.

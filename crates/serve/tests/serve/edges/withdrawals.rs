@@ -56,11 +56,15 @@ async fn a_shape_that_is_withdrawn_while_it_is_being_authorised_is_sent_no_row()
     }
     channel.to_node.unbounded_send(entry(1, "mine").to_string()).unwrap();
     frames(&mut channel).await;
+    let former = rig.edge.catalog().named_shapes.clone();
     let [loose, tight] = files.map(|text| LoadedShapes::first(text).unwrap());
     rig.world.0.lock().publish(|database| {
         Arc::make_mut(&mut database.catalog).change_shapes(tight.replacing(&loose, 0));
         database.publish(Vec::new(), Some(database.catalog.clone()), 1)
     });
+    while rig.edge.catalog().named_shapes == former {
+        frames(&mut channel).await;
+    }
     frames(&mut channel).await;
     drop(other);
 
