@@ -1,4 +1,4 @@
-# It needs Rust, a C compiler, Node, and pip. Postgres, NATS, the clients, and HAProxy, nginx and PgBouncer (with apt, unless
+# It needs Rust, a C compiler, Perl, Node, and pip. Postgres, NATS, the clients, and HAProxy, nginx and PgBouncer (with apt, unless
 # they are installed) are fetched by the first test that needs them, into a cache: see tools/testing/testbed/src/install.rs.
 TARGET = $(or $(CARGO_TARGET_DIR),target)
 RELEASE = $(TARGET)/release

@@ -16,6 +16,7 @@ These describe whole parts at more length than the manual has room for, as they 
 ## The source
 
 - [Reading the slot](walsender.md): the socket rests between reads, so that a commit's three messages do not cost three wake-ups, and its window is kept just too narrow, so that they do not cost three packets.
+- [Clean restores](clean-restores.md): why `pg_restore --clean` failed after an upgrade, and the layout that lets it through.
 - [Migrations](migrations.md): event triggers write each new definition into the log, and the decoder never asks the live catalog.
 - [Trust](trust.md): facts are rows that only the engine can write, and every batch waits for a look at the catalog.
 - [Triggers that harm nobody](triggers.md): strangers' commands, SERIALIZABLE, restores and thousands of partitions.
@@ -65,6 +66,14 @@ These describe whole parts at more length than the manual has room for, as they 
 
 ## Serving
 
+- [One choice of access paths](one-choice-of-paths.md): a scope and its narrowed queries agree by construction.
+- [Lenses are not for large teams](large-teams.md): a scope is weighed by its rows times its readers, and what that costs screens.
+- [Loops that never stop](loops-that-never-stop.md): a blocked channel finishes its reads, and no wait stops its heartbeats.
+- [The memory of a process](memory-of-a-process.md): one account for every cache, and the real size for the rest.
+- [What an imported shape relies on](design/imported-premises.md): it is refused when its meaning changes, and only then.
+- [One rule for writes](one-rule-for-writes.md): what refuses a write, how a hold's reason travels, organizations and overtaking.
+- [One owner for rows and writes](one-owner-for-rows-and-writes.md): one place decides whose data a client holds.
+- [When rows go](when-rows-go.md): which refusals take rows away, and how the cache learns of a revocation.
 - [A new path from a view to a socket](new-path.md): scopes, lenses, the row cache and the link, and the interfaces that lost.
 - [The row cache](row-cache.md): one copy of the rows for all threads, exact at any recent position. [Its second reading](row-cache-review.md) found no wrong answer, and why first syncs had become slow.
 - [Why reads miss the row cache](misses.md): related rows double the reads of the source, and ordered reads reach only a slow store. A fix for those lost.

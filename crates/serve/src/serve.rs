@@ -280,9 +280,12 @@ impl Serve {
         self.front.epoch()
     }
 
-    /// How many turns at the store the node's workers are using. An idle node uses none, even if its clients do not read.
+    /// How many turns at the store and at gaps the node's workers are using. An idle node uses none, even if its clients do not read.
     pub fn turns_taken(&self) -> usize {
-        self.nodes().map(|node| node.gateway.turns_taken()).sum()
+        self.workers
+            .iter()
+            .map(|it| it.host.node.gateway.turns_taken() + it.host.crossings.turns_taken())
+            .sum()
     }
 
     /// Of the whole node. Its position is that of the worker that is furthest behind.

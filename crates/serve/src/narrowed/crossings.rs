@@ -15,6 +15,7 @@ const NO_ROOM: Stop = Stop::GivesUp("crowded_gap");
 
 pub(crate) struct Crossings {
     turns: Semaphore,
+    all_turns: usize,
     wait: Threshold<std::time::Duration>,
     account: Account,
     bytes_each: usize,
@@ -30,10 +31,15 @@ impl Crossings {
         let (turns, bytes_each) = (config.tuning.crossings.get(), PAGES * config.page_bytes);
         Crossings {
             turns: Semaphore::new(turns),
+            all_turns: turns,
             wait: config.tuning.crossing_wait.clone(),
             account: config.account.child(config.buffer_bytes.max(turns * bytes_each)),
             bytes_each,
         }
+    }
+
+    pub fn turns_taken(&self) -> usize {
+        self.all_turns - self.turns.available_permits()
     }
 
     pub async fn begin(&self) -> Result<Crossing<'_>, Stop> {
