@@ -61,3 +61,5 @@ A third reading, which ran nothing, agrees. The table leaves out a subset that i
 The only way out is to remove the second future, by sending a commit only once every standby that could be promoted has it. The engine cannot know those. `pg_stat_replication` omits a standby that is disconnected or is fed from an archive, and that is just the one that lacks commits. The operator can name them in `synchronized_standby_slots`, and Postgres then holds the commit back, as [the manual](../../docs/postgres.md#promoting-a-standby) advises.
 
 A model checked this as a sceptic at `4bf6f264`. **The proof shows that the window cannot be closed, and not that it must be 20 s.** That figure is the lease, and a shorter one would stop all changes during a slow election in JetStream.
+
+The 20 s hold only if some ingester reaches the new primary. [If none does, there is no bound.](unreachable-new-primary.md) That entry also weighs waiting for the standbys in the URL.

@@ -2,6 +2,7 @@
 //!
 //! One host is simply taken to be the primary. Of several, each is asked five times a second what it is. An old
 //! primary may go on accepting writes, so the primary is the one on the latest timeline, and not the first to answer.
+//! If that one cannot be reached, its standbys may still show that the others have been replaced.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -64,6 +65,8 @@ pub struct Host {
     pub address: Arc<Address>,
     /// It is `None` until the first attempt to ask has ended.
     pub answer: Option<Result<Answer, Outage>>,
+    /// The timeline that it replays, if it is a standby. That is asked only while another host cannot be reached.
+    replayed: Option<u32>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -77,6 +80,14 @@ pub struct Answer {
 impl Host {
     fn timeline(&self) -> Option<u32> {
         self.answer.as_ref()?.as_ref().ok()?.timeline
+    }
+
+    fn is_standby(&self) -> bool {
+        matches!(&self.answer, Some(Ok(answer)) if answer.timeline.is_none())
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        matches!(self.answer, Some(Err(_)))
     }
 
     /// Two addresses may lead to one server.
@@ -120,7 +131,11 @@ pub struct Hosts {
 impl Hosts {
     /// `name` is the engine's, from which the name of its slot is made.
     pub fn new(addresses: Vec<Address>, name: &str) -> Hosts {
-        let hosts = addresses.into_iter().map(|address| Host { address: Arc::new(address), answer: None });
+        let hosts = addresses.into_iter().map(|address| Host {
+            address: Arc::new(address),
+            answer: None,
+            replayed: None,
+        });
         let replication = REPLICATION.replace("@name@", name);
         Hosts {
             sightings: Sightings::default(),
@@ -186,7 +201,12 @@ impl Hosts {
         self.hosts.until(|hosts| successor(hosts, address, timeline)).await
     }
 
-    /// The same, if there is one now.
+    /// Waits until a standby replays a later timeline than this, and returns it. Its primary may be out of reach.
+    pub async fn overtaken(&self, timeline: u32) -> Arc<Address> {
+        self.hosts.until(|hosts| witness(hosts, timeline).map(|host| host.address.clone())).await
+    }
+
+    /// The [promoted](Hosts::promoted) host, if there is one now.
     pub fn successor(&self, address: &Arc<Address>, timeline: u32) -> Option<Arc<Address>> {
         successor(&self.hosts.borrow(), address, timeline)
     }
@@ -210,9 +230,12 @@ impl Hosts {
 
     fn start_polling(&self) -> JoinSet<()> {
         let count = self.hosts.borrow().len();
-        (0..count)
-            .map(|index| poll(self.hosts.clone(), self.sightings.clone(), index, self.question.clone()))
-            .collect()
+        let mut tasks = JoinSet::new();
+        for index in 0..count {
+            tasks.spawn(poll(self.hosts.clone(), self.sightings.clone(), index, self.question.clone()));
+            tasks.spawn(poll_replayed(self.hosts.clone(), index));
+        }
+        tasks
     }
 }
 
@@ -223,16 +246,22 @@ fn successor(hosts: &[Host], address: &Arc<Address>, timeline: u32) -> Option<Ar
     later.or(hosts[..own].iter().find(|host| is_twin(host))).map(|host| host.address.clone())
 }
 
+fn witness(hosts: &[Host], timeline: u32) -> Option<&Host> {
+    hosts.iter().find(|host| host.is_standby() && host.replayed > Some(timeline))
+}
+
 /// The primary on the latest timeline. If two standbys were promoted to the same one, it is the first in the URL.
 fn latest(hosts: &[Host]) -> Option<Arc<Address>> {
-    let primaries = hosts.iter().filter(|host| host.timeline().is_some());
+    let primaries =
+        hosts.iter().filter(|host| host.timeline().is_some_and(|it| witness(hosts, it).is_none()));
     primaries.rev().max_by_key(|host| host.timeline()).map(|host| host.address.clone())
 }
 
 fn no_primary(hosts: &[Host]) -> Error {
     let state = |host: &Host| match host.failure() {
         Some(failure) => format!("{}: {failure}", host.address),
-        None => format!("{} is a standby", host.address),
+        None if host.is_standby() => format!("{} is a standby", host.address),
+        None => format!("{} has been replaced, since a standby is on a later timeline", host.address),
     };
     let states: Vec<_> = hosts.iter().map(state).collect();
     let problem = format!("no host in the database URL is a primary ({})", states.join("; "));
@@ -264,5 +293,24 @@ async fn poll(hosts: watch::Sender<Vec<Host>>, sightings: Sightings, index: usiz
         let answer = ask.await.map_err(Error::into_outage);
         hosts.send_modify(|hosts| hosts[index].answer = Some(answer));
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Only a replication connection tells every role a standby's timeline. It is asked apart, so that it delays no other answer.
+async fn poll_replayed(hosts: watch::Sender<Vec<Host>>, index: usize) {
+    let address = hosts.borrow()[index].address.clone();
+    loop {
+        let is_wanted =
+            |hosts: &Vec<Host>| hosts[index].is_standby() && hosts.iter().any(Host::is_unreachable);
+        hosts.until(|hosts| is_wanted(hosts).then_some(())).await;
+        let ask = async {
+            let mut connection = Connection::open_for_replication(&address).await?;
+            let [_system, timeline] = first_row(&mut connection, "IDENTIFY_SYSTEM").await?;
+            number(&timeline)
+        };
+        let replayed = answered(ask).await.ok();
+        hosts.send_modify(|hosts| hosts[index].replayed = replayed.or(hosts[index].replayed));
+        sleep(ADDRESS_INTERVAL).await;
+        hosts.send_modify(|hosts| hosts[index].replayed = hosts[index].replayed.filter(|_| is_wanted(hosts)));
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::Deserialize;
 use sv_model::Position;
-use sv_ports::Priority;
+use sv_ports::{Outage, Priority};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Connection, answered};
@@ -163,7 +163,7 @@ pub fn obstacles(primary: &Replication, others: &[Host]) -> Vec<Obstacle> {
     if others.is_empty() {
         return vec![primary.unlisted_standbys()];
     }
-    let of_host = |Host { address, answer }: &Host| match answer {
+    let of_host = |Host { address, answer, .. }: &Host| match answer {
         Some(Ok(answer)) if answer.replication.is_standby => {
             answer.replication.obstacles(&address.to_string(), primary)
         }
@@ -199,6 +199,19 @@ pub async fn examine(primary: &mut Connection, target: &Target) -> Result<Vec<Fi
             .extend(obstacles(&replication, &others).into_iter().map(|it| finding(severity, context, it)));
     }
     Ok(findings)
+}
+
+/// A warning for each listed host that cannot be reached. One that has died looks the same as one that has been promoted
+/// behind a broken network, so the engine goes on. See `journal/bugs/unreachable-new-primary.md`.
+pub fn unwatched_hosts(session: &SessionState) -> impl Iterator<Item = Outage> {
+    let primary = &session.acquired.primary.address;
+    session.target.hosts.others(primary).into_iter().filter(Host::is_unreachable).map(move |host| {
+        Outage::Source(format!(
+            "{} cannot be reached. If it has been promoted, stop {primary}, whose rows clients are still sent. \
+            Otherwise start it, or take it out of the URL",
+            host.address
+        ))
+    })
 }
 
 /// Waits until every standby in `synchronized_standby_slots` has received the position.
@@ -275,6 +288,9 @@ pub fn spawn(session: Arc<SessionState>) {
                 successor = session.target.hosts.promoted(&primary.address, primary.server.timeline) => {
                     Err::<Infallible, _>(Error::NewPrimary(successor.to_string()))
                 }
+                standby = session.target.hosts.overtaken(primary.server.timeline) => {
+                    Err(Error::NewPrimary(format!("the server that {standby} follows")))
+                }
                 () = address_moves(primary) => Err(Error::WrongServer),
                 never = drop_originals(&session) => match never {},
             }
@@ -300,7 +316,7 @@ async fn drop_originals(session: &SessionState) -> Infallible {
     let SessionState { target, acquired, .. } = session;
     loop {
         sleep(CLEANUP_INTERVAL).await;
-        for Host { address, answer } in target.hosts.others(&acquired.primary.address) {
+        for Host { address, answer, .. } in target.hosts.others(&acquired.primary.address) {
             let Some(Ok(answer)) = answer else { continue };
             if !answer.replication.is_receiving || answer.replication.slot != Some(SlotCopy::Original) {
                 continue;

@@ -242,6 +242,7 @@ impl SessionState {
         }
         reads.warnings.extend(symptoms.failed_tables());
         reads.warnings.extend(symptoms.awaited_standby());
+        reads.warnings.extend(promotion::unwatched_hosts(self));
         SourceHealth {
             delay: symptoms.delay(),
             held_back_for: symptoms.held_back_for(),

@@ -83,6 +83,7 @@ mod unchecked;
 mod undone_edits;
 mod unique_keys;
 mod unprintable;
+mod unreachable;
 mod unseen;
 mod unstreamed;
 mod upgrades;
