@@ -99,7 +99,8 @@ async fn node(world: &Arc<World>) -> LocalChannels {
         Arc::new(ShapesInForce::new(LoadedShapes::first(SHAPES.into()).unwrap().into(), None, 1 << 30));
     shapes.follow(&serve);
     shapes.confirm();
-    let tokens = Tokens { keys: Keys::secret(SECRET).unwrap(), issuer: None, audience: None };
+    let tokens =
+        Tokens { keys: Keys::secret(SECRET).unwrap(), issuer: None, audience: None, trusts_iat: false };
     LocalChannels::new(serve, config(), Access::new(Some(SECRET)).with_named_shapes(shapes, tokens))
 }
 

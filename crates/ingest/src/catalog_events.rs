@@ -61,10 +61,15 @@ pub fn fold(catalog: &mut Catalog, catalog_event: CatalogEvent, at: Position) {
         }
         CatalogEvent::ShapesChanged(version) => {
             catalog.confirm_names(&version);
+            let former = catalog.named_shapes.clone();
             catalog.change_shapes(version);
+            catalog.note_shape_starts(&former, at);
         }
         CatalogEvent::ZoneChanged(zone) => catalog.zone = zone,
-        CatalogEvent::PoliciesChanged(policies) => catalog.policies = policies,
+        CatalogEvent::PoliciesChanged(policies) => {
+            catalog.policies = policies;
+            catalog.note_premise_starts(at);
+        }
         CatalogEvent::NamesSeen(seen) => catalog.note_names_seen(seen),
         CatalogEvent::SkewChanged { skew, now } => catalog.skews.set(skew, now),
         CatalogEvent::TermsBegan(time) => _ = catalog.terms_since.get_or_insert(time),
@@ -164,6 +169,9 @@ fn restart_columns(table: &mut Table, slots: &[Slot], at: Position) {
 
 fn alter(catalog: &mut Catalog, mut table: Table, rewritten: &Rewritten, at: Position) {
     let Some(old) = catalog.tables.get(&table.id) else { return };
+    if old.row_security && !table.row_security {
+        Arc::make_mut(&mut catalog.access_starts).note_unsecured(&table.name, at);
+    }
     table.inherit(old);
     table.name_changes = NameChanges::after(old, &table, at);
     let mut changed = Vec::new();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ranks::Ranks;
 use crate::{
-    Collation, Key, KeySpec, Lineage, Meanings, NameChanges, Policies, Position, Revision, Row,
+    AccessStarts, Collation, Key, KeySpec, Lineage, Meanings, NameChanges, Policies, Position, Revision, Row,
     ShapesVersion, Skews, Slot, UnknownFields,
 };
 
@@ -33,6 +33,8 @@ pub struct Catalog {
     pub policies: Arc<Policies>,
     #[serde(default, skip_serializing_if = "Meanings::is_empty")]
     pub meanings: Arc<Meanings>,
+    #[serde(default, skip_serializing_if = "AccessStarts::is_empty")]
+    pub access_starts: Arc<AccessStarts>,
     /// The tables that replication from another database can write, followed or not. Its commits have no time by this
     /// database's clock, so a query with `now()` may not read them.
     #[serde(rename = "!replicated", default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -76,8 +78,8 @@ impl Catalog {
 
     /// Whether a node would serve the same named shapes under both.
     pub fn has_shapes_of(&self, other: &Catalog) -> bool {
-        (&self.named_shapes, &self.policies, &self.meanings)
-            == (&other.named_shapes, &other.policies, &other.meanings)
+        (&self.named_shapes, &self.policies, &self.meanings, &self.access_starts)
+            == (&other.named_shapes, &other.policies, &other.meanings, &other.access_starts)
     }
 
     pub fn table_named(&self, name: &TableName) -> Option<&Arc<Table>> {

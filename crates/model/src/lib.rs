@@ -5,6 +5,7 @@
 //! and how they are indexed. A [`Key`] names a [`Group`] of rows in such an index.
 //! [`value`] has Postgres's data types, and can be skipped on a first reading.
 
+mod access_starts;
 mod batch;
 mod catalog;
 mod clock;
@@ -33,6 +34,7 @@ mod statistics;
 pub mod value;
 mod witness;
 
+pub use access_starts::AccessStarts;
 pub use batch::{Batch, Change, Checkpoint, Transaction};
 pub use catalog::{
     Arrangement, ArrangementId, Catalog, Column, ColumnId, Hints, Table, TableId, TableName, Type, TypeKind,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Catalog;
+use crate::{Catalog, Position};
 
 /// How many earlier files a version remembers.
 const MAX_EARLIER_FILES: usize = 1024;
@@ -22,6 +22,11 @@ pub struct FileId(u64);
 impl FileId {
     pub fn of(text: &str) -> FileId {
         FileId(u64::from_le_bytes(*blake3::hash(text.as_bytes()).as_bytes().first_chunk().expect("32 bytes")))
+    }
+
+    /// Tells a definition from the same one in an earlier [time in force](crate::AccessStarts).
+    pub fn since(self, start: Position) -> FileId {
+        if start == Position::default() { self } else { FileId::of(&format!("{} since {}", self.0, start.0)) }
     }
 
     fn of_revision_alone(text: &str) -> FileId {
@@ -58,6 +63,9 @@ pub struct ShapesVersion {
     pub files: Vec<FileId>,
     /// For each shape, the file since which it has not changed.
     pub defined_in: BTreeMap<String, FileId>,
+    /// For each shape, a hash of all in its definition that decides who may read what. Earlier releases wrote none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub access: BTreeMap<String, FileId>,
     /// The database for which a leader took it. Dumps and data directories carry versions to other deployments.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub database: Option<String>,
@@ -168,6 +176,16 @@ impl ShapesVersion {
         let files = vec![FileId::of_revision_alone(&self.text)];
         (self.revision.is_some() && self.pool.is_none() && !self.is_hearsay)
             .then(|| ShapesVersion { files, ..self.clone() })
+    }
+
+    /// Whether both have the shape, and are known to let the same users read the same by it.
+    pub(crate) fn gives_access_of(&self, other: &ShapesVersion, name: &str) -> bool {
+        let agree = |ours: &BTreeMap<String, FileId>, theirs: &BTreeMap<String, FileId>| {
+            ours.get(name).is_some_and(|it| theirs.get(name) == Some(it))
+        };
+        self.text == other.text
+            || agree(&self.defined_in, &other.defined_in)
+            || agree(&self.access, &other.access)
     }
 
     pub fn shares_a_shape_with(&self, other: &ShapesVersion) -> bool {

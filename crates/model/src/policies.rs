@@ -109,6 +109,7 @@ impl PremiseState {
 impl Catalog {
     /// Doubts every premise whose stamp is not among these.
     pub fn doubt_policies_unlike(&mut self, stamps: &PolicyStamps) {
+        self.note_premise_stamps(stamps);
         let all = Arc::make_mut(&mut self.policies).iter_mut();
         all.filter(|(key, it)| stamps.get(*key) != Some(&it.stamp)).for_each(|(_, it)| it.doubt());
     }

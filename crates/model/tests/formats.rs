@@ -53,6 +53,21 @@ fn other_builds_can_read_and_extend_a_batch() {
     }
     renamed.transactions[0].catalog = Some(Arc::new(catalog));
     assert_eq!(Batch::decode(&golden::bytes("batch-with-reused-names", &renamed.encode())), Ok(renamed));
+    let (mut reopened, mut catalog) = (sample::batch(), Catalog::clone(&sample::catalog()));
+    for (number, text) in [(1, "shut"), (2, "open")] {
+        let (file, former) = (sv_model::FileId::of(text), catalog.named_shapes.clone());
+        let by_shape = || [("notes".into(), file)].into();
+        let (pool, files, defined_in, access) = (Some("all".into()), vec![file], by_shape(), by_shape());
+        let version =
+            sv_model::ShapesVersion { number, pool, files, defined_in, access, ..Default::default() };
+        catalog.change_shapes(sv_model::ShapesVersion { text: text.into(), ..version });
+        catalog.note_shape_starts(&former, Position(number));
+        let state = sv_model::PremiseState { hash: text.into(), ..Default::default() };
+        catalog.policies = Arc::new([("premise".into(), state)].into());
+        catalog.note_premise_starts(Position(number));
+    }
+    reopened.transactions[0].catalog = Some(Arc::new(catalog));
+    assert_eq!(Batch::decode(&golden::bytes("batch-with-access-starts", &reopened.encode())), Ok(reopened));
     let sealed = golden::bytes("batch-sealed", &sample::batch().encode());
     assert_eq!(Batch::decode(&sealed), Ok(sample::batch()));
 }

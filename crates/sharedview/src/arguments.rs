@@ -198,6 +198,10 @@ pub struct AccessArguments {
     /// The `aud` that tokens must have, or several with commas. Without it, tokens that have one are refused.
     #[arg(long, env = "SHAREDVIEW_JWT_AUDIENCE", value_name = "AUDIENCE")]
     pub jwt_audience: Option<String>,
+    /// Count a token from its `iat`, and not from when a node first sees it. It saves some refetches, but leaks if the issuer
+    /// backdates that claim.
+    #[arg(long, env = "SHAREDVIEW_JWT_TRUST_IAT", value_parser = BoolishValueParser::new())]
+    pub jwt_trust_iat: bool,
 }
 
 #[derive(Args)]

@@ -171,8 +171,12 @@ fn access(
         Some(url) => Keys::jwks(url)?,
         None => Keys::secret(arguments.jwt_secret.as_deref().unwrap_or_default())?,
     };
-    let tokens =
-        Tokens { keys, issuer: arguments.jwt_issuer.clone(), audience: arguments.jwt_audience.clone() };
+    let tokens = Tokens {
+        keys,
+        issuer: arguments.jwt_issuer.clone(),
+        audience: arguments.jwt_audience.clone(),
+        trusts_iat: arguments.jwt_trust_iat,
+    };
     let shapes = Arc::new(Keeper::open(path, all)?);
     let takes_clients = all.cluster.has(Role::Serve) || all.cluster.has(Role::Edge);
     Ok((access.with_named_shapes(shapes.in_force.clone(), tokens), takes_clients.then_some(shapes)))

@@ -70,6 +70,12 @@ impl Holder {
         self.shape
     }
 
+    /// Refuses the handles from before the shape's present access [began](sv_model::AccessStarts).
+    pub fn since(self, start: Position) -> Holder {
+        let key = || blake3::keyed_hash(&self.key, &start.0.to_le_bytes()).into();
+        Holder { key: if start == Position::default() { self.key } else { key() }, ..self }
+    }
+
     pub fn during(self, term: Option<Term>) -> Holder {
         Holder { term, ..self }
     }
@@ -234,7 +240,8 @@ fn number(hash: [u8; 32]) -> u64 {
 
 #[test]
 fn only_an_unnamed_streams_consent_is_renewed_without_a_worker_and_never_across_a_lapse() {
-    let term = |since: u32| Some(Term::of(&serde_json::json!({ "iat": since, "exp": since + 300 })));
+    let time = |seconds| std::time::UNIX_EPOCH + Duration::from_secs(seconds);
+    let term = |since: u64| Some(Term::between(time(since), time(since + 300)));
     let holder = |user| Holder::behind_proxy(&Cipher::new("secret"), &Shape::default(), user);
     let (epoch, since, incarnation) = Default::default();
     let identity = sv_serve::Identity { epoch, query: 1, version: 1, since };

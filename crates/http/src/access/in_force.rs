@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use sv_model::{Catalog, FileId, ShapeName, ShapesVersion};
+use sv_model::{Catalog, FileId, Position, ShapeName, ShapesVersion};
 use sv_serve::ShapesJudge;
 use tokio::time::timeout;
 
@@ -36,18 +36,13 @@ const STALE: &str =
 pub struct LoadedShapes {
     pub version: Arc<ShapesVersion>,
     pub file: ShapesFile,
-    names: BTreeMap<String, Arc<ShapeName>>,
     /// Why this build cannot read the version. Its `file` then has no shapes.
     unreadable: Option<String>,
 }
 
 impl LoadedShapes {
     fn new(version: Arc<ShapesVersion>, file: ShapesFile) -> LoadedShapes {
-        let name = |(name, file): (&String, &FileId)| {
-            (name.clone(), Arc::new(ShapeName { name: name.clone(), file: *file, is_relayed: false }))
-        };
-        let names = version.defined_in.iter().map(name).collect();
-        LoadedShapes { file, names, version, unreadable: None }
+        LoadedShapes { file, version, unreadable: None }
     }
 
     /// A version that some node has put in force. If this build cannot read it, it has the limits of the `known` one, and
@@ -63,7 +58,7 @@ impl LoadedShapes {
                 let why = format!(
                     "this build cannot read the shapes in force. Replace them, with SIGHUP{above}: {error}"
                 );
-                LoadedShapes { version, file, names: BTreeMap::new(), unreadable: Some(why) }
+                LoadedShapes { version, file, unreadable: Some(why) }
             }
         }
     }
@@ -74,8 +69,9 @@ impl LoadedShapes {
         let file = ShapesFile::parse(&text)?;
         let (revision, pool) = (file.revision, file.pool.clone());
         let defined_in = file.shapes.keys().map(|name| (name.clone(), id)).collect();
+        let access = file.shapes.keys().map(|name| (name.clone(), file.access(name))).collect();
         let version =
-            ShapesVersion { revision, pool, text, files: vec![id], defined_in, ..Default::default() };
+            ShapesVersion { revision, pool, text, files: vec![id], defined_in, access, ..Default::default() };
         Ok(LoadedShapes::new(Arc::new(version), file))
     }
 
@@ -94,6 +90,40 @@ impl LoadedShapes {
     }
 }
 
+/// The version in force, as of one catalog.
+pub(crate) struct Served {
+    pub shapes: Arc<LoadedShapes>,
+    /// See [`ShapesFile::starts`].
+    starts: BTreeMap<String, Position>,
+    /// The shapes that have a start, as have all that their relations lead to. A stream ends when its name changes, even if
+    /// the node never saw the catalog in which it was shut out.
+    names: BTreeMap<String, Arc<ShapeName>>,
+}
+
+impl Served {
+    fn new(shapes: Arc<LoadedShapes>, catalog: &Catalog) -> Served {
+        let starts = shapes.file.starts(&shapes.version, catalog);
+        let name = |name: &String| {
+            let mut reached = shapes.file.reached_from(name).into_iter();
+            let latest =
+                reached.try_fold(Position::default(), |latest, it| Some(latest.max(*starts.get(it)?)));
+            let file = shapes.version.defined_in.get(name)?.since(latest?);
+            Some((name.clone(), Arc::new(ShapeName { name: name.clone(), file, is_relayed: false })))
+        };
+        let names = shapes.file.shapes.keys().filter_map(name).collect();
+        Served { shapes, starts, names }
+    }
+
+    pub fn get(&self, name: &str) -> Option<(&NamedShape, &Arc<ShapeName>)> {
+        Some((self.shapes.file.shapes.get(name)?, self.names.get(name)?))
+    }
+
+    /// Since when all these shapes have given the access that they give now.
+    pub fn start_of<'a>(&self, names: impl Iterator<Item = &'a str>) -> Position {
+        names.filter_map(|it| self.starts.get(it).copied()).max().unwrap_or_default()
+    }
+}
+
 pub struct ShapesInForce {
     judge: Arc<Judge>,
     upstream: OnceLock<Upstream>,
@@ -103,6 +133,7 @@ struct Judge(RwLock<State>);
 
 struct State {
     current: Arc<LoadedShapes>,
+    served: Arc<Served>,
     /// Why this build cannot read a file that is in the catalog. It then serves no shape.
     unreadable: Option<String>,
     /// The file with which the node is to start, until that is in force or has been given up.
@@ -156,13 +187,16 @@ impl State {
     fn take(&mut self, version: Arc<ShapesVersion>) {
         let (mut new, current) = (LoadedShapes::stored(version, &self.current), &self.current);
         // A shape that has not changed keeps its count of open requests.
-        let unchanged =
-            current.file.shapes.iter().filter(|(it, _)| current.names.get(*it) == new.names.get(*it));
-        new.file.shapes.extend(unchanged.map(|(name, shape)| (name.clone(), shape.clone())));
+        let is_kept = |name: &String| {
+            new.unreadable.is_none()
+                && current.version.defined_in.get(name) == new.version.defined_in.get(name)
+        };
+        let unchanged = Vec::from_iter(current.file.shapes.iter().filter(|(it, _)| is_kept(it)));
+        new.file.shapes.extend(unchanged.into_iter().map(|(name, shape)| (name.clone(), shape.clone())));
         let ShapesVersion { number, revision, is_deliberate, .. } = *new.version;
         let is_other_file = new.version.files[0] != current.version.files[0];
         if is_other_file {
-            tracing::info!(shapes = new.names.len(), "a new file of shapes is in force");
+            tracing::info!(shapes = new.file.shapes.len(), "a new file of shapes is in force");
         }
         let is_instruction = is_other_file || is_deliberate && number > current.version.number;
         if let Some(date) = self.caught_up.filter(|_| is_instruction) {
@@ -227,6 +261,7 @@ impl State {
             self.unreadable = higher.unreadable.or(self.unreadable.take());
         }
         (self.limits, self.withheld) = (limits, withheld);
+        self.served = Arc::new(Served::new(self.current.clone(), &catalog));
     }
 }
 
@@ -238,8 +273,8 @@ impl ShapesJudge for Judge {
     }
 
     fn serves(&self, shape: &ShapeName) -> bool {
-        let State { current, unreadable, withheld, .. } = &*self.0.read();
-        let is_in_force = current.names.get(&shape.name).is_some_and(|it| **it == *shape);
+        let State { served, unreadable, withheld, .. } = &*self.0.read();
+        let is_in_force = served.names.get(&shape.name).is_some_and(|it| **it == *shape);
         is_in_force && unreadable.is_none() && !withheld.has(&shape.name)
     }
 }
@@ -252,6 +287,7 @@ impl ShapesInForce {
         let (current, own) = (earlier.map_or(own.clone(), Arc::new), Some(own));
         let (unreadable, caught_up, hearsay, catalog, limits, withheld) = Default::default();
         let mut state = State {
+            served: Arc::new(Served::new(current.clone(), &Catalog::default())),
             current,
             unreadable,
             own,
@@ -365,7 +401,7 @@ impl ShapesInForce {
     }
 
     /// Another node may already serve a shape that this one has yet to hear of, so it catches up before it says no.
-    pub(crate) async fn having(&self, name: &str) -> Result<Arc<LoadedShapes>, Problem> {
+    pub(crate) async fn having(&self, name: &str) -> Result<Arc<Served>, Problem> {
         let current = || match &*self.judge.0.read() {
             State { unreadable: Some(_), .. } => {
                 Err(Problem::Unavailable("this node cannot read the shapes"))
@@ -375,7 +411,12 @@ impl ShapesInForce {
                 Err(Problem::Unavailable(MISNAMED))
             }
             State { withheld, .. } if withheld.has(name) => Err(Problem::Unavailable(CONTESTED)),
-            State { current, .. } => Ok(current.clone()),
+            State { current, served, .. }
+                if current.file.shapes.contains_key(name) && served.get(name).is_none() =>
+            {
+                Err(Problem::Unavailable("the shape's new definition is not in force yet"))
+            }
+            State { served, .. } => Ok(served.clone()),
         };
         let shapes = current()?;
         match self.upstream.get() {
@@ -388,12 +429,6 @@ impl ShapesInForce {
             }
             _ => Ok(shapes),
         }
-    }
-}
-
-impl LoadedShapes {
-    pub(crate) fn get(&self, name: &str) -> Option<(&NamedShape, &Arc<ShapeName>)> {
-        Some((self.file.shapes.get(name)?, self.names.get(name)?))
     }
 }
 
@@ -413,7 +448,7 @@ mod tests {
     #[test]
     fn a_shape_is_withdrawn_however_many_files_it_has_outlasted() {
         let (shapes, mut catalog) = (ShapesInForce::new(file(0, "").into(), None, 0), Arc::default());
-        let name = shapes.current().names["tasks"].clone();
+        let name = shapes.judge.0.read().served.names["tasks"].clone();
         for revision in 1..1100 {
             apply(&shapes, &mut catalog, &file(revision, ""));
             assert!(shapes.judge.serves(&name));

@@ -73,6 +73,7 @@ pub struct NamedShape {
     window: Option<Window>,
     requests: RequestLimit,
     clients: OnceLock<metrics::Gauge>,
+    unguarded_tables: OnceLock<Vec<TableName>>,
 }
 
 /// Counts a request, or a query on a channel, among the clients of its shape until it is dropped.
@@ -98,6 +99,7 @@ impl NamedShape {
             window,
             requests: RequestLimit::new(requests),
             clients: OnceLock::new(),
+            unguarded_tables: OnceLock::new(),
         };
         named.check()?;
         Ok(named)
@@ -188,6 +190,14 @@ impl NamedShape {
         });
         let shape = self.with(values.collect(), ReplicaMode::Default);
         self.narrowed(shape, added).map_err(|error| AccessError(error.message))
+    }
+
+    /// The tables whose row-level security would get it refused.
+    pub(crate) fn unguarded_tables(&self) -> &[TableName] {
+        self.unguarded_tables.get_or_init(|| match self.permission() {
+            Permission::NamedWithoutClaim => self.tables(),
+            _ => Vec::new(),
+        })
     }
 
     fn permission(&self) -> Permission {

@@ -127,18 +127,20 @@ impl Access {
         token: Token,
         parameters: &Parameters<'_>,
     ) -> Result<Opened, Problem> {
-        let shapes = self.named.as_ref().ok_or_else(no_such_shape)?.shapes.having(name).await?;
+        let Named { tokens, shapes } = self.named.as_ref().ok_or_else(no_such_shape)?;
+        let shapes = shapes.having(name).await?;
         let (named, shape_name) = shapes.get(name).ok_or_else(no_such_shape)?;
         let shape = Shape {
             name: Some(shape_name.clone()),
-            ..shapes.file.requested(named, &token.claims, parameters)?
+            ..shapes.shapes.file.requested(named, &token.claims, parameters)?
         };
-        let rests_on_a_claim = |name: &str| shapes.get(name).is_none_or(|(it, _)| it.rests_on_a_claim());
-        let can_lapse = rests_on_a_claim(name)
-            || shape.relations.iter().any(|it| rests_on_a_claim(&it.link.shape))
-            || shape.joined().any(|(name, _)| rests_on_a_claim(name));
-        let term = can_lapse.then(|| Term::of(&token.claims));
-        let holder = Holder::of_token(&self.cipher, &shape, &token.user).during(term);
+        let can_lapse = shapes_read(name, &shape)
+            .into_iter()
+            .any(|it| shapes.get(it).is_none_or(|(it, _)| it.rests_on_a_claim()));
+        let term = can_lapse.then(|| Term::of(&token.claims, tokens.trusts_iat));
+        let holder = Holder::of_token(&self.cipher, &shape, &token.user)
+            .since(shapes.start_of(shapes_read(name, &shape).into_iter()))
+            .during(term);
         let holder = holder.issued(super::newcomers::issued_at(&token.claims));
         let mut opened = self.open(holder, shape, token.expiry).await?;
         let Opened { warrant: Warrant { shape, bearer, .. }, permit, user } = &mut opened;
@@ -183,6 +185,14 @@ impl Access {
         let permit = Permit { expiry, permits, counted: None, filter: None };
         Ok(Opened { warrant: Warrant { shape, holder: Some(holder), bearer }, permit, user })
     }
+}
+
+/// The named shapes that a query reads, the first of which is its own.
+fn shapes_read<'a>(name: &'a str, shape: &'a Shape) -> SmallVec<[&'a str; 4]> {
+    let mut all = smallvec![name];
+    shape.joined().for_each(|(name, it)| all.extend(shapes_read(name, &it.shape)));
+    shape.relations.iter().for_each(|it| all.extend(shapes_read(&it.link.shape, &it.shape)));
+    all
 }
 
 fn no_such_shape() -> Problem {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Deserialize;
-use sv_model::{FileId, Meanings, Policies, Premise, TableName};
+use sv_model::{Catalog, FileId, Meanings, Policies, Position, Premise, ShapesVersion, TableName};
 use sv_query::Shape;
 use toml::de::{DeTable, DeValue};
 
@@ -141,20 +141,11 @@ impl ShapesFile {
 
     /// Whether both files have the shape, and it means the same in them. So must every shape that its relations lead to.
     pub fn defines_alike(&self, name: &str, other: &ShapesFile) -> bool {
-        let (mut seen, mut left) = (BTreeSet::from([name]), vec![name]);
-        while let Some(name) = left.pop() {
-            let [ours, theirs] = [self, other].map(|file| file.written["shapes"].get(name));
-            let Some(shape) =
-                ours.filter(|_| ours == theirs && self.shapes[name].has_filter_of(&other.shapes[name]))
-            else {
-                return false;
-            };
-            let relations = shape.get("relations").and_then(toml::Value::as_table).into_iter().flatten();
-            left.extend(
-                relations.filter_map(|(_, it)| it.get("shape")?.as_str()).filter(|it| seen.insert(it)),
-            );
-        }
-        true
+        self.shapes.contains_key(name)
+            && self.reached_from(name).into_iter().all(|name| {
+                self.written["shapes"].get(name) == other.written["shapes"].get(name)
+                    && self.shapes[name].has_filter_of(&other.shapes[name])
+            })
     }
 
     /// The premises of each imported shape.
@@ -219,6 +210,43 @@ impl ShapesFile {
             serde_json::json!([self.written["shapes"][name], self.shapes[name].example().filter]);
         written.sort_all_objects();
         (name.into(), FileId::of(&written.to_string()))
+    }
+
+    /// See [`ShapesVersion::access`]. Every build must give one definition the same hash. A relation opens only what its own
+    /// shape does.
+    pub(crate) fn access(&self, name: &str) -> FileId {
+        let (shape, mut written) = (&self.shapes[name], self.written["shapes"][name].clone());
+        written
+            .as_table_mut()
+            .into_iter()
+            .for_each(|it| it.retain(|key, _| !["max_requests", "relations"].contains(&key)));
+        let mut all = serde_json::json!([written, shape.example().filter, Vec::from_iter(shape.claims())]);
+        all.sort_all_objects();
+        FileId::of(&all.to_string())
+    }
+
+    /// Since when each shape has given the access that it gives now. It leaves out those whose change the log has yet to take.
+    pub(crate) fn starts(&self, version: &ShapesVersion, catalog: &Catalog) -> BTreeMap<String, Position> {
+        let start = |name: &String| {
+            let premises = self.imported.get(name).into_iter().flat_map(|it| it.premises.iter().flatten());
+            let of_premises = premises.map(|it| catalog.access_starts.of_premise(it));
+            let of_tables = catalog.access_starts.of_tables(self.shapes[name].unguarded_tables());
+            Some((
+                name.clone(),
+                of_premises.fold(catalog.start_of_shape(version, name)?.max(of_tables), Position::max),
+            ))
+        };
+        self.shapes.keys().filter_map(start).collect()
+    }
+
+    /// A shape, and every shape that its relations lead to.
+    pub(crate) fn reached_from<'a>(&'a self, name: &'a str) -> BTreeSet<&'a str> {
+        let (mut seen, mut left) = (BTreeSet::from([name]), vec![name]);
+        while let Some(name) = left.pop() {
+            let related = self.shapes[name].relations().values().map(|it| &*it.shape);
+            left.extend(related.filter(|it| seen.insert(it)));
+        }
+        seen
     }
 
     fn used_names(&self, name: &str) -> Vec<(TableName, UsedNames)> {

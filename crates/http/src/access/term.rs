@@ -11,9 +11,10 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 use sv_model::{Catalog, CommitTime, Epoch, LEAST_SKEW_SECONDS};
 use sv_serve::{Handle, Refusal, Serve};
+
+use super::tokens::Claims;
 
 /// It covers the renewal of a token that has just expired, and small differences between clocks.
 const GRACE_SECONDS: u32 = 5;
@@ -40,11 +41,11 @@ pub struct Term {
 }
 
 impl Term {
-    /// A token with no `iat` may have been issued just now.
-    pub fn of(claims: &Value) -> Term {
-        let now = seconds_since_1970();
-        let time = |name: &str| claims[name].as_f64().map_or(now, |seconds| seconds as u32);
-        Term { since: time("iat").min(now), until: time("exp") }
+    /// Many issuers backdate `iat`, so a token is known to have existed only since the node first saw it.
+    pub fn of(claims: &Claims, trusts_iat: bool) -> Term {
+        let time = |name: &str| claims[name].as_f64().map_or(claims.first_seen, |seconds| seconds as u32);
+        let since = if trusts_iat { time("iat").min(claims.first_seen) } else { claims.first_seen };
+        Term { since: since.min(seconds_since_1970()), until: time("exp") }
     }
 
     pub fn between(issued: SystemTime, expiry: SystemTime) -> Term {

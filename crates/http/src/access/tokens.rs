@@ -190,6 +190,8 @@ pub struct Tokens {
     pub keys: Keys,
     pub issuer: Option<String>,
     pub audience: Option<String>,
+    /// Whether the operator has said that the issuer never backdates `iat`.
+    pub trusts_iat: bool,
 }
 
 pub struct Claims {
@@ -315,7 +317,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_token_is_known_after_its_claims_have_gone_but_not_under_other_keys() {
-        let mut tokens = Tokens { keys: Keys::secret(SECRETS[0]).unwrap(), issuer: None, audience: None };
+        let mut tokens = Tokens {
+            keys: Keys::secret(SECRETS[0]).unwrap(),
+            issuer: None,
+            audience: None,
+            trusts_iat: false,
+        };
         for user in 0..20 {
             assert!(tokens.verify(&token(user, SECRETS[0])).await.is_ok());
         }

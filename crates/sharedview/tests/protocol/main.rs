@@ -13,6 +13,7 @@ mod flag_values;
 #[cfg(target_os = "linux")]
 mod installed;
 mod lifts;
+mod lockdowns;
 mod long_headers;
 mod long_keys;
 mod messages;

@@ -85,7 +85,12 @@ impl Door {
             Arc::new(ShapesInForce::new(LoadedShapes::first(file.into()).unwrap().into(), None, 1 << 30));
         shapes.follow(&upstream);
         shapes.confirm();
-        let tokens = || Tokens { keys: Keys::secret(SECRET).unwrap(), issuer: None, audience: None };
+        let tokens = || Tokens {
+            keys: Keys::secret(SECRET).unwrap(),
+            issuer: None,
+            audience: None,
+            trusts_iat: false,
+        };
         Door::with_access(upstream, ingest, || {
             Access::new(Some(SECRET)).with_named_shapes(shapes.clone(), tokens())
         })

@@ -91,10 +91,9 @@ async fn a_stream_resumes_after_a_lapse_unless_something_existed_only_then() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the lapse is revealed")]
-async fn known_issue_a_backdated_token_vouches_for_a_time_before_it_was_issued() {
-    let (world, _file) = world_with(SHAPES, DOCS, &["--jwt-secret", KEY]).await;
+/// Resumes with a token that no node has seen, and whose `iat` is this many seconds before that of the expired one.
+async fn resume_with_backdated_tokens(flags: &[&str], backdatings: &[u64]) -> Vec<Page> {
+    let (world, _file) = world_with(SHAPES, DOCS, &[&["--jwt-secret", KEY], flags].concat()).await;
     bearer(&world, &token(get_current_timestamp(), 3600)).get("/v1/shapes/docs?offset=-1").await;
     let first = eventually("rows", PATIENCE, async || {
         let issued = get_current_timestamp();
@@ -104,9 +103,24 @@ async fn known_issue_a_backdated_token_vouches_for_a_time_before_it_was_issued()
     });
     let (issued, page) = first.await.unwrap();
     complain_after_expiry(&world, issued).await;
-    let returned = bearer(&world, &token(issued, 3600));
-    let next = returned.get(&format!("/v1/shapes/docs?{}&live=true", page.place())).await;
-    assert_eq!(next.status, 409, "the lapse is revealed");
+    let resume = async |backdating: &u64| {
+        let returned = bearer(&world, &token(issued - backdating, backdating + 7200));
+        returned.get(&format!("/v1/shapes/docs?{}&live=true", page.place())).await
+    };
+    join_all(backdatings.iter().map(resume)).await
+}
+
+#[tokio::test]
+async fn a_backdated_token_does_not_vouch_for_a_time_before_it_was_issued() {
+    for next in resume_with_backdated_tokens(&[], &[0, 300, 86_400]).await {
+        assert_eq!(next.status, 409, "the lapse is revealed");
+    }
+}
+
+#[tokio::test]
+async fn a_trusted_issuers_token_counts_from_its_iat_however_late_it_is_shown() {
+    let next = resume_with_backdated_tokens(&["--jwt-trust-iat"], &[0]).await;
+    assert!(next[0].text().contains("complaint"), "{next:?}");
 }
 
 async fn next_handle(channel: &mut Channel) -> String {

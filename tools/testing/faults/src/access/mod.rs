@@ -70,6 +70,7 @@ impl Shapes {
         options
             .flag("--secret", SECRET)
             .flag("--jwt-secret", TOKEN_KEY)
+            .switch("--jwt-trust-iat")
             .flag("--shapes", self.path().display())
     }
 

@@ -64,7 +64,7 @@ impl Door {
         shapes.confirm();
         let access = || {
             let keys = Keys::secret(SECRET).expect("it is long enough");
-            let tokens = Tokens { keys, issuer: None, audience: None };
+            let tokens = Tokens { keys, issuer: None, audience: None, trusts_iat: true };
             Access::new(Some(SECRET)).with_named_shapes(shapes.clone(), tokens)
         };
         let config = Config {
