@@ -93,6 +93,7 @@ It had failed on every recent build, with `--memory 7MiB`. With that flag and se
 
 - While those queries came back every 20 s, the checker's clients were never all current at once. If they stay away, all are current 1 to 32 s after a fault.
 - The checker reported checkpoints that went back on one connection. A trace showed that they came from two: a socket that the client had closed was still delivering, beside its successor.
+- In a third run one busy user got 27 429s for `filter_bytes_per_user`. Its default had followed `--view-bytes` down, on any node under 4 GiB. It is now an eighth of the limit, and so as before from 512 MiB on. At that run's 64 MiB it is still 8 MiB, since more would let one user take the room for everybody's filters. So that run still counts as failed.
 
 ## What is left
 

@@ -49,6 +49,12 @@ impl Sizes {
         limits.view_bytes.unwrap_or(self.share(2, 2048 * MIB))
     }
 
+    /// The size of views of which a user's filters get a thirty-second by default. Ordinary users come near that share, so it
+    /// falls more slowly than the views do: it is an eighth of a small account, or half of its room for all filters.
+    pub fn filter_basis(&self, view_bytes: Option<usize>) -> usize {
+        view_bytes.unwrap_or(4 * self.share(1, 512 * MIB))
+    }
+
     /// Whether the process can afford memory that the allocator keeps in order to save time.
     pub fn is_large(&self) -> bool {
         self.account >= 2048 * MIB
@@ -65,6 +71,11 @@ mod tests {
             let sizes = Sizes::on_machine_with(machine * MIB);
             assert_eq!((sizes.memory, sizes.account + sizes.free), (memory * MIB, machine * MIB / 4 * 3));
         }
+    }
+
+    #[test]
+    fn a_users_filters_keep_their_share_in_a_container_of_a_gibibyte() {
+        assert_eq!(Sizes::on_machine_with(1024 * MIB).filter_basis(None), 2048 * MIB);
     }
 
     #[test]

@@ -122,7 +122,7 @@ impl Keeper {
         let in_force = Arc::new(ShapesInForce::new(
             own.clone(),
             earlier,
-            Sizes::of(&arguments.limits)?.view_bytes(&arguments.limits),
+            Sizes::of(&arguments.limits)?.filter_basis(arguments.limits.view_bytes),
         ));
         let is_in_cluster = !arguments.is_single_process();
         if is_in_cluster {
