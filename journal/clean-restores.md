@@ -13,7 +13,7 @@ Old dumps exist already, so the fix had to be on the side of the database that i
 ## What we chose
 
 1. **The schema is closed.** It keeps the tables, sequences and signatures of version 39. Whatever is new, or comes and goes, gets another schema, and refers to this one only from a function's body. A dump that lacks that schema leaves it alone. This needs no privilege. `a_clean_restore_of_abec9e5b` fails for the role without event triggers as soon as a build breaks the rule.
-2. **An event trigger drops the rest.** A restore drops the event triggers first, but only those that it lists. Dumps from before version 40 do not list this one, and a join that puts a trigger of ours on a new table renames it, so that no earlier dump does. Once `settings` has gone, it drops our triggers at a `DROP FUNCTION`, and our other objects at a `DROP SCHEMA`.
+2. **An event trigger drops the rest.** A restore drops the event triggers first, but only those that it lists. Dumps from before version 40 do not list this one, and a join that puts a trigger of ours on a new table renames it, so that no earlier dump does. Once `settings` has gone, it drops our triggers at a `DROP FUNCTION`, and our other objects at a `DROP SCHEMA`. For a restore without `--if-exists`, it also makes a stand-in for each object of an earlier release that we no longer have.
 3. **Every function that a release has made counts as ours,** whatever the checksum says. So a schema that mixes two releases is upgraded or dropped like any other.
 
 ## Other options
@@ -31,7 +31,7 @@ We reasoned about these, and built none.
 
 ## Costs
 
-- A fifth event trigger, which runs one lookup at each `DROP FUNCTION` and `DROP SCHEMA`.
+- A fifth event trigger, which runs one lookup at each `DROP` of a function, a materialized view or a schema.
 - A later release cannot add a function to the schema, or change one's arguments.
 - Without `--if-exists`, a clean restore reports the renamed event trigger as missing, if a partitioned table or one with a deferrable key was first synced after the dump.
 - The guard has a new name, `sharedview_pg_upgrade.guard`, which an earlier build's `uninstall` does not know.

@@ -18,6 +18,13 @@ BEGIN
       WHERE pronamespace = '@name@'::regnamespace AND tgname IN ('@name@_truncated', '@name@_unchecked', 'skip_restored_rows') LOOP
     EXECUTE statement;
   END LOOP;
+  -- Without --if-exists, an earlier release's dump also fails on what we no longer have. So it is given something to drop.
+  FOR statement IN SELECT format('CREATE %s @name@.%s %s', kind, name, definition) FROM (
+      SELECT 'MATERIALIZED VIEW', 'pg_upgrade_guard', 'AS SELECT'
+      UNION ALL SELECT 'FUNCTION', unnest(ARRAY[@former_signatures@]), 'RETURNS int RETURN 0') former(kind, name, definition)
+      WHERE strpos(current_query(), format('DROP %s @name@.%s;', kind, name)) > 0 LOOP
+    EXECUTE statement;
+  END LOOP;
   -- A dump that has this function drops it, and nothing may depend on it then.
   IF TG_TAG <> 'DROP SCHEMA' AND strpos(current_query(), '@name@.drop_unlisted') = 0 THEN RETURN; END IF;
   FOR ours IN SELECT evtname FROM pg_event_trigger WHERE evtfoid = to_regprocedure('@name@.drop_unlisted()') LOOP
@@ -35,7 +42,7 @@ END $$;
 
 DO $$ BEGIN
   IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regprocedure('@name@.drop_unlisted()')) THEN
-    CREATE EVENT TRIGGER @name@_restoring ON ddl_command_start WHEN TAG IN ('DROP FUNCTION', 'DROP SCHEMA') EXECUTE FUNCTION @name@.drop_unlisted();
+    CREATE EVENT TRIGGER @name@_restoring ON ddl_command_start WHEN TAG IN ('DROP FUNCTION', 'DROP MATERIALIZED VIEW', 'DROP SCHEMA') EXECUTE FUNCTION @name@.drop_unlisted();
     ALTER EVENT TRIGGER @name@_restoring ENABLE ALWAYS;
   END IF;
 EXCEPTION WHEN insufficient_privilege THEN

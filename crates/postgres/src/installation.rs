@@ -186,6 +186,7 @@ fn render(target: &Target, script: &str) -> String {
     let script = script
         .replace("@damage@", DAMAGE)
         .replace("@drop_guard@", include_str!("../sql/drop_guard.sql"))
+        .replace("@former_signatures@", &own_objects::former_signatures())
         .replace("@clock@", &Clock::TABLE.0.to_string())
         .replace("@former_identities@", FORMER_IDENTITIES)
         .replace("@others_objects@", OTHERS_OBJECTS)

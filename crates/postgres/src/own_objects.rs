@@ -1,14 +1,21 @@
 //! The names of the tables, sequences and functions that the engine installs, for `sql/contents.sql`. They are read from
 //! the scripts, so that no list has to be kept in step with those.
 
-/// The functions that only earlier releases made, each with the name of its first argument. A restore can leave them beside
-/// ours, where no checksum vouches for them.
-const FORMER_FUNCTIONS: [(&str, &str); 4] = [
-    ("has_older_publication", ""),
-    ("identity_lock_mode", ""),
-    ("may_have_other_subscribers", ""),
-    ("set_identity_in_catalog", "relation"),
+/// The functions that only earlier releases made, as `pg_dump` names them. A restore can leave them beside ours, where no
+/// checksum vouches for them.
+const FORMER_FUNCTIONS: [&str; 6] = [
+    "check_catalog(slot text, walsender integer, writer xid[], after bigint, skips_harmless boolean)",
+    "has_older_publication()",
+    "identity_lock_mode()",
+    "may_have_other_subscribers()",
+    "refuse_duplicates(root oid, reader text)",
+    r#"set_identity_in_catalog(relation oid, identity "char", identity_index oid)"#,
 ];
+
+/// Those, as a list of SQL's strings.
+pub fn former_signatures() -> String {
+    FORMER_FUNCTIONS.map(|signature| format!("'{signature}'")).join(", ")
+}
 
 /// Fills in `@relations@`, `@functions@` and `@signatures@` with what `scripts` create.
 pub fn fill_in(template: &str, scripts: &[&str]) -> String {
@@ -29,9 +36,9 @@ pub fn fill_in(template: &str, scripts: &[&str]) -> String {
             }
         }
     }
-    for (name, argument) in FORMER_FUNCTIONS {
+    for (name, arguments) in FORMER_FUNCTIONS.iter().filter_map(|signature| signature.split_once('(')) {
         functions.push(name);
-        signatures.push(format!("{name}({argument}"));
+        signatures.push(format!("{name}({}", first_word(arguments)));
     }
     template
         .replace("@relations@", &relations.join(", "))
@@ -57,8 +64,10 @@ CREATE UNLOGGED SEQUENCE IF NOT EXISTS @name@.s;
 CREATE OR REPLACE FUNCTION @name@.f(root oid, n int) RETURNS void;
 CREATE FUNCTION @name@.g(OUT n int) RETURNS int;";
         let filled = fill_in("@relations@ | @functions@ | @signatures@", &[script]);
-        let names = FORMER_FUNCTIONS.map(|it| it.0).join(",");
-        let former = FORMER_FUNCTIONS.map(|(name, argument)| format!("{name}({argument}")).join(",");
+        let names = "check_catalog,has_older_publication,identity_lock_mode,may_have_other_subscribers,\
+            refuse_duplicates,set_identity_in_catalog";
+        let former = "check_catalog(slot,has_older_publication(,identity_lock_mode(,may_have_other_subscribers(,\
+            refuse_duplicates(root,set_identity_in_catalog(relation";
         assert_eq!(filled, format!("('t', '{{a,b}}'), ('s', '{{}}') | f,g,{names} | f(root,g(,{former}"));
     }
 }

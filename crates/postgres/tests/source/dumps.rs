@@ -96,10 +96,16 @@ impl Database {
 
     /// Each round upgrades the schema, makes the guard, and loses the row of `t`, which the restore must bring back.
     async fn restores_cleanly(&self) -> Result<()> {
-        for how in ["--single-transaction -d postgres dump", "-d postgres dump", "-f - dump | psql"] {
+        // Only an event trigger can give a restore the objects of an earlier release to drop.
+        let if_exists = if self.role == Role::Owner { "--if-exists" } else { "" };
+        for how in [
+            "--if-exists --single-transaction -d postgres dump",
+            &format!("{if_exists} -d postgres dump"),
+            "--if-exists -f - dump | psql",
+        ] {
             self.sync(&["deferred", "orders"]).await?;
             self.postgres.execute("DELETE FROM t").await?;
-            self.run(&format!("{CLEAN} {how}")).await?;
+            self.run(&format!("pg_restore --clean {how}")).await?;
         }
         self.sync(&["deferred", "orders"]).await?;
         self.run("pg_dump -U app postgres > owners.sql").await?;
