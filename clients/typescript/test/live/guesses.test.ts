@@ -996,6 +996,29 @@ test("a handler goes on after its own COMMIT, without that transaction's local s
   }
 })
 
+test("what a handler sets for the session outlasts its COMMIT, and does not become the former request's", async () => {
+  await source.query(`CREATE FUNCTION enter(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+      PERFORM set_config('app.shop', coalesce(name, current_setting('app.default', true)), false);
+      PERFORM set_config('app.hidden', 'false', true);
+      SET LOCAL app.desk = 'front';
+    END $$`)
+  const SEEN = `SELECT concat_ws(',', current_setting('app.shop'), current_setting('app.hidden'), current_setting('app.desk')) AS seen`
+  for (const [sql, expected] of [
+    ["SELECT enter('new')", "new,,"],
+    ["SELECT enter('new'), set_config('app.hidden', 'kept', false)", "new,kept,"],
+    ["SELECT enter('new'); SET app.desk = 'kept'; SET SESSION app.hidden TO 'kept'", "new,kept,kept"],
+    ["SET LOCAL app.shop = 'brief'; UPDATE effects SET id = id", "former,,"],
+  ] as const) {
+    let seen: unknown
+    await outcomeOf(async (database) => {
+      await database.query("SET app.shop = 'former'; SET app.hidden = ''; SET app.desk = ''")
+      for (const text of ["BEGIN", sql, "COMMIT"]) await database.query(text)
+      seen = (await database.query(SEEN)).rows[0]!.seen
+    })
+    assert.deepEqual([sql, seen], [sql, expected])
+  }
+})
+
 test("a handler's transactions are all applied, or none is", async () => {
   const twice = (ids: number[]) => async (database: Connection) => {
     for (const id of ids) {
