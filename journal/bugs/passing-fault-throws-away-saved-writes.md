@@ -29,3 +29,11 @@ A model's review of saved writes at `abec9e5b` lost a write to a firewall's 403 
 [One rule](../one-rule-for-writes.md) now holds all of these. A policy, a plain `RAISE` and a bare 4xx no longer refuse a write, so an app that relied on those must throw a `Refusal`, or let its user cancel. A `Refusal` from a second copy of the package, which was retried for ever, is now known by its name.
 
 The tests are "a gateway's 403 holds a write if it lasts" in `clients/typescript/test/outbox.test.ts`, and the first three in `clients/typescript/test/live/delivery.test.ts`.
+
+## That rule held values that no deploy would mend
+
+A model's review of the fixes to saved writes entered a price of 123456 for a `numeric(6, 2)` (`clientcheck/too-large-a-price-blocks-all-later-writes`). The write was held, and all later ones waited, although the manual says that it is refused. A value counted as the write's own only if the error quoted it, or named a parameter that equalled it. An overflow does neither. Nor does a NUL, or half of an emoji, once the handler has trimmed its text or put it in JSON, or a `null` for a `NOT NULL` domain.
+
+`writes/verdicts.ts` now looks for each of these among the write's arguments. A number must also be among the statement's values. An error about a value that the handler has computed still holds the write, such as an invalid `Date`, a range whose ends are swapped, or a cast from one integer type to a smaller.
+
+The tests are the first two in `clients/typescript/test/live/delivery.test.ts`.

@@ -29,6 +29,11 @@ const [NOT_NULL, UNIQUE, CHECK, TOO_LONG] = ["23502", "23505", "23514", "22001"]
 const CONSTRAINT = /^(23...|44000)$/
 /** Types such as `ltree` report a bad value as a syntax error. */
 const BAD_VALUE = /^(22...|42601)$/
+/** No text or JSON in Postgres has a NUL, or half of an emoji. */
+const UNSTORABLE = [
+  { error: /^(22021 .*0x00|22P05 .*\\u0000)/s, character: /\0/ },
+  { error: /^22P02 .*surrogate/s, character: /\p{Surrogate}/u },
+]
 const PARAMETER = /portal.* parameter \$(\d+)/
 
 /** An app may have a second copy of this package, whose class is another. */
@@ -41,11 +46,13 @@ export const rejectionIn = (error: Failure | undefined): Rejection | undefined =
 
 /** Whether a constraint, or a column's type, has judged values that the write itself has brought. */
 export async function isVerdict(rejection: Rejection, args: unknown, database: Connection): Promise<boolean> {
-  const { code = "", routine, message = "", where = "", constraint, sent } = rejection
+  const { code = "", routine, message = "", where = "", detail = "", constraint, sent } = rejection
   // A trigger that is a constraint says so by its code. Any other `RAISE` may be about maintenance, or a late migration.
   if (routine === "exec_stmt_raise") return CONSTRAINT.test(code)
   const own = fieldsIn(args)
-  if (code === NOT_NULL) return isOwnNull(rejection, own)
+  const value = sent?.values[Number(PARAMETER.exec(where)?.[1]) - 1]
+  // A domain names no column, but the parameter.
+  if (code === NOT_NULL) return value === null ? own.some(([, it]) => it === null) : isOwnNull(rejection, own)
   if (code === UNIQUE) return !(await isFromSequence(rejection, own, database))
   // A row for which there is no partition has broken no constraint.
   if (code === CHECK) return constraint !== undefined
@@ -54,9 +61,11 @@ export async function isVerdict(rejection: Rejection, args: unknown, database: C
     const limit = Number(/\((\d+)\)/.exec(message)?.[1])
     return own.some(([, value]) => typeof value === "string" && value.length > limit)
   }
+  if (routine === "apply_typmod") return isOwnOverflow(rejection, own)
+  const { character } = UNSTORABLE.find(({ error }) => error.test(`${code} ${message} ${detail}`)) ?? {}
+  if (character) return own.some(([name, it]) => character.test(`${name} ${typeof it === "string" ? it : ""}`))
   // An enum may be about to gain the label.
   if (!BAD_VALUE.test(code) || routine === "enum_in") return false
-  const value = sent?.values[Number(PARAMETER.exec(where)?.[1]) - 1]
   // Types quote the value that they cannot read, wherever that has come from.
   const isQuoted = (it: unknown) => code.startsWith("22") && message.includes(`"${textOf(it)}"`)
   return own.some(([, it]) => isQuoted(it) || (value !== undefined && textOf(it) === textOf(value)))
@@ -86,6 +95,14 @@ function isOwnNull({ column, sent }: Rejection, own: Field[]): boolean {
   if (nulls.includes(lettersOf(column))) return true
   const values = sent?.values ?? []
   return names(sent, column) && values.includes(null) && !values.includes(undefined) && nulls.some(Boolean)
+}
+
+/** Whether the statement had one of the write's numbers that is too large for a `numeric(precision, scale)`. */
+function isOwnOverflow({ detail = "", sent }: Rejection, own: Field[]): boolean {
+  const [precision, scale] = Array.from(detail.matchAll(/-?\d+/g), Number) as [number, number]
+  const isTooLarge = (it: unknown) => Math.round(Math.abs(Number(textOf(it))) * 10 ** scale) >= 10 ** precision
+  const given = new Set(fieldsIn(sent?.values).map(([, it]) => textOf(it)))
+  return own.some(([, it]) => isTooLarge(it) && given.has(textOf(it)))
 }
 
 /** Whether a statement names a column, other than to return it. */

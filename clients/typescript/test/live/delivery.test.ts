@@ -7,10 +7,10 @@ import { WRITERS } from "./api.js"
 import { source } from "./support.js"
 
 await source.query(`${WRITERS}; CREATE TABLE notes (id int PRIMARY KEY); CREATE ROLE viewer;
-  CREATE EXTENSION ltree; CREATE TYPE stage AS ENUM ('open');
+  CREATE EXTENSION ltree; CREATE TYPE stage AS ENUM ('open'); CREATE DOMAIN given AS text NOT NULL;
   CREATE TABLE tasks (
     id serial PRIMARY KEY, note int REFERENCES notes, title varchar(5) NOT NULL DEFAULT '', size int CHECK (size > 0),
-    stage stage, path ltree, code int UNIQUE);
+    stage stage, path ltree, code int UNIQUE, price numeric(6, 2), doc jsonb, owner given DEFAULT '');
   INSERT INTO tasks (id, code) VALUES (1000, 1);
   CREATE TABLE events (at int) PARTITION BY RANGE (at)`)
 
@@ -59,9 +59,22 @@ test("a write is refused by a constraint's verdict on its own values", async () 
     ["title", "\0", /invalid byte/],
     ["size", "many", /invalid input/],
     ["path", "my folder", /syntax error/],
+    ["price", 123456, /overflow/],
+    ["price", "-9999.996", /overflow/],
+    ["owner", null, /null values/],
   ] as const)
     assert.match(await outcomeOf(setting(column), { value }), RegExp(`^refused: .*${reason.source}`))
   assert.equal(await outcomeOf(block("RAISE check_violation USING MESSAGE = 'closed'")), "refused: closed")
+})
+
+test("a write is refused for a character that Postgres cannot store, wherever its handler has put it", async () => {
+  for (const value of ["\0", "😀".slice(0, 1)]) {
+    const inJson: Handler = (database, _, user) => setting("doc")(database, { value: { value } }, user)
+    assert.match(await outcomeOf(inJson, { text: value }), /^refused: /)
+    assert.match(await outcomeOf(inJson, { text: "😀" }), /^kept: /)
+  }
+  const trimmed: Handler = (database, text, user) => setting("title")(database, { value: text.trim() }, user)
+  assert.match(await outcomeOf(trimmed, "\0 "), /^refused: invalid byte/)
 })
 
 test("a write is refused by a `Refusal` from any copy of the package", async () => {
@@ -91,6 +104,7 @@ test("any other failure keeps a write, and its row says why", async () => {
     ],
     [after("SET LOCAL statement_timeout = 1", running("SELECT pg_sleep(9)")), null, /timeout/],
     [running("INSERT INTO tasks (title) VALUES ('the API has added this')"), "short", /too long/],
+    [(database) => database.query("INSERT INTO tasks (price) VALUES ($1 + 9999)", [1]), [1, 123456], /overflow/],
     [(database) => database.query("SELECT $1::int", ["a mistake of the API's"]), 1, /invalid input/],
     [block("RAISE 'closed for maintenance'"), null, /maintenance/],
     [block("SELECT id INTO STRICT n FROM notes WHERE id < 0"), null, /no rows/],
