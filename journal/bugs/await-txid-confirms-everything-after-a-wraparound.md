@@ -1,6 +1,6 @@
-# Await txid confirms everything after a wraparound (open)
+# Await txid confirms everything after a wraparound
 
-Found by a model's test of the clients and connectors at `e2cbe868`. Its script, [`clients/await-txid-confirms-everything-after-a-wraparound`](../../tests/known-issues/clients/await-txid-confirms-everything-after-a-wraparound.mjs), is expected to fail.
+Found by a model's test of the clients and connectors at `e2cbe868`. Script: `clients/await-txid-confirms-everything-after-a-wraparound`. It is [fixed for an app that waits for the full id](#the-full-id), as the manual now says to. The sections before that are about the 32-bit id.
 
 - Harm: Electric's `awaitTxId` resolves for a transaction that is open, and then rolled back.
 - Takes: a page that stays open across a wraparound of xids (no fault; every two days at 25,000 commits a second), or across a restore.
@@ -30,3 +30,29 @@ A model checked this as a sceptic at `4bf6f264`, and considered three ways out.
 - **Send 64-bit ids.** Electric's documents tell applications to wait for the 32-bit id, which would then count as visible after the first wraparound, or never arrive. A restore reuses 64-bit ids too.
 
 The fix belongs in the library: forget the ids at a refetch, and compare them modulo 2³². Our own client waits for a position, and has no such fault.
+
+## The full id
+
+A model's review of the known issues at `abec9e5b` pointed out that the proof holds only for 32-bit ids.
+
+**Fix.** Once ids have wrapped around, a change's `txids` has the full id after the 32-bit one. `snapshot-end` keeps its 32-bit ids. The manual says to wait for `pg_current_xact_id()::text`. A full id is then either below 2³², and was never used before, or above every claim, and is confirmed only by its own change. An app that waits for the 32-bit id gets what it did before.
+
+The log still has 32 bits. The source's snapshot now says how often ids have wrapped, and a serve node follows that through the log's commits. The second id is added after the shared text of a message.
+
+| option | why not |
+|---|---|
+| Only full ids, in `txids` and `snapshot-end` | On an old database every app that follows Electric's documents would have all its writes confirmed at once. |
+| A parameter that asks for full ids in `snapshot-end` | It would remove the first cost below, but is one more option, which is wrong if the app keeps its cast. |
+| List recent full ids in a first sync | At 25,000 commits a second, a few hundred are 10 ms. |
+| Full ids in the log and the store's history | Their packed lists cannot change. |
+| A wrapper that makes the collection forget | It would narrow the restore too, but must read every response and event to learn what the collection has applied. It was not built. |
+
+**Cost.**
+
+- After a wraparound, a full id is not confirmed if its write is already in a first sync. It times out.
+- A change has 11 bytes more there, or a few more on a very old database.
+- A node that serves Electric's changes now asks the source for snapshots, as one that served a first sync did. Changes that it sends before the first answer lack the full id, so that wait times out too. Nothing waits for the source.
+
+**Still open.** An app that keeps `::xid`, and [a restore](await-txid-confirms-unwritten-rows-after-a-restore.md), which uses the full ids again.
+
+**Tests.** `after_a_wraparound_a_change_has_its_full_id_too` in `protocol/snapshots.rs`, and `the_log_alone_carries_the_full_ids_through_wraparounds` in `sv-ports`. The script stays as an expected failure for the 32-bit id.

@@ -69,6 +69,9 @@ pub type Fill = BoxStream<'static, Result<FillPart, IngestError>>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SourceSnapshot {
     pub next: Xid,
+    /// The upper half of the full id that `next` is. It is `None` until ids have wrapped around.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wraparounds: Option<u32>,
     pub running: Vec<Xid>,
     /// None of those that had ended committed after this.
     pub position: Position,

@@ -9,6 +9,7 @@
 
 mod ages;
 mod backlog;
+mod full_xids;
 mod health;
 mod ingest;
 mod log;
@@ -26,6 +27,7 @@ pub mod watch;
 
 pub use ages::HeadAges;
 pub use backlog::with_backlog;
+pub use full_xids::FullXids;
 pub use health::{Health, LeaderProgress, SourceHealth};
 pub use ingest::{Fill, FillPart, FillRequest, Ingest, IngestError, PRIMARY_CHECK_INTERVAL, SourceSnapshot};
 pub use log::{

@@ -46,13 +46,15 @@ impl PendingCommits {
 #[serde(try_from = "String")]
 pub struct Snapshot {
     next: Xid,
+    wraparounds: u32,
     /// The transactions in progress, sorted.
     running: Vec<Xid>,
 }
 
 impl Snapshot {
     pub fn ending_at(self, position: Position) -> SourceSnapshot {
-        SourceSnapshot { next: self.next, running: self.running, position }
+        let wraparounds = Some(self.wraparounds).filter(|it| *it > 0);
+        SourceSnapshot { next: self.next, wraparounds, running: self.running, position }
     }
 
     /// Whether it sees a transaction that has committed. The slot keeps streamed ids within 2³¹ of now.
@@ -67,10 +69,10 @@ impl TryFrom<String> for Snapshot {
     fn try_from(text: String) -> Result<Snapshot, Self::Error> {
         let mut ids = text.split([':', ',']).skip(1);
         let narrow = |id: &str| id.parse::<u64>().map(|id| id as Xid);
-        let next = narrow(ids.next().unwrap_or_default())?;
+        let next: u64 = ids.next().unwrap_or_default().parse()?;
         let mut running = ids.filter(|id| !id.is_empty()).map(narrow).collect::<Result<Vec<_>, _>>()?;
         running.sort_unstable();
-        Ok(Snapshot { next, running })
+        Ok(Snapshot { next: next as Xid, wraparounds: (next >> 32) as u32, running })
     }
 }
 

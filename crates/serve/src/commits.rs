@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use sv_model::{KeyedBatch, Position, Xid};
+use sv_ports::FullXids;
 
 use crate::snapshot::Committed;
 use crate::timeline::Timeline;
@@ -12,21 +13,25 @@ pub(crate) struct Commits {
     /// The commits that have come while a snapshot of the source is on its way, which that may be too old to show.
     pub since_asking: Option<Vec<(Xid, Position)>>,
     pub timeline: Timeline,
+    pub full_xids: FullXids,
 }
 
 impl Commits {
     pub fn new(timeline: Duration) -> Commits {
-        Commits { committed: Committed::default(), since_asking: None, timeline: Timeline::new(timeline) }
+        let (committed, since_asking, full_xids) = Default::default();
+        Commits { committed, since_asking, timeline: Timeline::new(timeline), full_xids }
     }
 
     pub fn forget(&mut self) {
         (self.committed, self.since_asking) = Default::default();
         self.timeline.clear();
+        self.full_xids.forget();
     }
 
     pub fn note(&mut self, batch: &KeyedBatch) {
         for transaction in batch.transactions().filter(|it| it.position <= batch.to.frontier()) {
             self.committed.note(transaction.xid, transaction.position);
+            self.full_xids.note(transaction.xid);
             if let Some(commits) = &mut self.since_asking {
                 commits.push((transaction.xid, transaction.position));
             }

@@ -419,6 +419,12 @@ impl Serve {
             .await;
     }
 
+    /// It never waits, so the ids are unknown until the source has given its first snapshot.
+    pub fn full_xids(&self) -> sv_ports::FullXids {
+        self.own().snapshots.begin();
+        self.front.commits.lock().full_xids.clone()
+    }
+
     /// A transaction's catalog comes with its first part, and only after its last does the frontier follow.
     pub async fn between_transactions(&self) -> Result<(), Refusal> {
         self.front.between_transactions().await

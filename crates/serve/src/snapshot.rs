@@ -75,7 +75,7 @@ impl Committed {
     }
 
     /// Adds what the source's snapshot shows. The node must have passed its position.
-    pub fn learn(&mut self, SourceSnapshot { next, running, position }: SourceSnapshot) {
+    pub fn learn(&mut self, SourceSnapshot { next, running, position, .. }: SourceSnapshot) {
         let new = Snapshot { next, running };
         let old = self.known.take().unwrap_or_else(|| new.clone());
         let (mut later, earlier) = if distance(old.next, new.next) > 0 { (new, old) } else { (old, new) };
@@ -97,7 +97,7 @@ mod tests {
     use super::*;
 
     fn source(next: Xid, running: &[Xid]) -> SourceSnapshot {
-        SourceSnapshot { next, running: running.to_vec(), position: Position(1) }
+        SourceSnapshot { next, wraparounds: None, running: running.to_vec(), position: Position(1) }
     }
 
     fn after(next: Xid, xids: &[Xid]) -> Committed {

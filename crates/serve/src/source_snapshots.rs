@@ -1,6 +1,6 @@
 //! Asks the source which transactions have ended, so that first syncs can [say so](crate::snapshot).
 //!
-//! A node asks when a first sync needs it, and from then on whenever the log has skipped many ids, but at most twice a
+//! A node asks when a first sync or a client of Electric needs it, and from then on whenever the log has skipped many ids, but at most twice a
 //! second. A first sync waits only for the first attempt since the node started, or since its table joined or was
 //! migrated. A write from before then is in no batch that the node has seen. It also waits briefly for a new snapshot if
 //! a commit has had to be left unclaimed.
@@ -40,6 +40,13 @@ impl SourceSnapshots {
         }
     }
 
+    /// Has the node ask for its first snapshot, unless it has done so.
+    pub fn begin(&self) {
+        if self.tried_at.borrow().is_none() {
+            self.is_wanted.notify_one();
+        }
+    }
+
     /// Returns once an attempt has ended that began at the position or later.
     async fn await_one_since(&self, front: &Front, epoch: Epoch, position: Position) {
         let is_tried = |at: &Option<(Epoch, Position)>| at.filter(|at| at.0 == epoch && at.1 >= position);
@@ -75,6 +82,7 @@ impl SourceSnapshots {
             let known = &mut *front.commits.lock();
             // The list is gone if the node has started again from a checkpoint.
             let learnt = snapshot.zip(known.since_asking.take()).map(|(snapshot, commits)| {
+                known.full_xids.learn(&snapshot);
                 known.committed.learn(snapshot);
                 commits.into_iter().for_each(|(xid, position)| known.committed.note(xid, position));
             });

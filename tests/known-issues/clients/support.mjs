@@ -7,7 +7,7 @@ const require = createRequire(`${env.CLIENTS}/package.json`),
   { electricCollectionOptions } = require('@tanstack/electric-db-collection');
 
 // Follows `tasks` with Electric's collection. The result tells whether that confirms a write which is still open.
-export async function follow(node) {
+export async function follow(node, cast = '') {
   const tasks = createCollection(
     electricCollectionOptions({
       getKey: (row) => row.id,
@@ -21,7 +21,7 @@ export async function follow(node) {
     await db.query(`INSERT INTO tasks VALUES (${id})`);
     if (!(await until(() => tasks.has(id), 90000))) broken('the collection gets no changes');
     const xid = Number(
-      await db.one(`BEGIN; INSERT INTO tasks VALUES (${-id}); SELECT pg_current_xact_id()::xid::text`),
+      await db.one(`BEGIN; INSERT INTO tasks VALUES (${-id}); SELECT pg_current_xact_id()${cast}::text`),
     );
     const isConfirmed = await tasks.utils.awaitTxId(xid, 2000).then(
       () => true,

@@ -73,7 +73,8 @@ fn other_builds_can_read_and_extend_every_request() {
     golden::check("peer-head-of-primary", &NodeRequest::HeadOfPrimary);
     golden::check("peer-confirmed-head", &NodeRequest::ConfirmedHead);
     golden::check("peer-snapshot-request", &NodeRequest::Snapshot);
-    let snapshot = sv_ports::SourceSnapshot { next: 9, running: vec![7], position: Position(100) };
+    let snapshot =
+        sv_ports::SourceSnapshot { next: 9, wraparounds: None, running: vec![7], position: Position(100) };
     golden::check("peer-snapshot-reply", &NodeReply::Snapshot(snapshot));
     golden::check("peer-use-columns", &NodeRequest::UseColumns(vec![(TableId(1), 2)]));
 }

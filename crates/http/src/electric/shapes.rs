@@ -246,7 +246,9 @@ impl Shapes {
                 let end = leap.through.expect("a leap is whole");
                 let up_to_date =
                     leap.current && !self.serve.is_source_past(end) || continuation.mode == Mode::LongPoll;
-                let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+                let framer = Framer::new(subscription.plan(), Format::Array)
+                    .speaking(dialect)
+                    .with_full_xids(self.serve.full_xids());
                 let body = Box::pin(changes_through(end, up_to_date, leap, subscription.follow(end), framer));
                 // Other leaps may be waiting for its memory.
                 (
@@ -363,6 +365,8 @@ impl Shapes {
     ) -> Result<Answer, Refusal> {
         let &Continuation { mode, wants_only_changes, expired_handle, .. } = continuation;
         let (expiry, dialect) = (continuation.expiry.map(|it| it.0), continuation.dialect());
+        // A node that has just started must learn them before the change comes.
+        let full_xids = self.serve.full_xids();
         let mut feed = subscription.follow_to_send(after);
         if mode == Mode::Events {
             // The first chunk is read before the headers are sent, so that a refusal can still be an HTTP
@@ -371,7 +375,8 @@ impl Shapes {
             let has_time_filter = grant.is_some_and(|grant| grant.time_filter.get().is_some());
             let expiry = expiry
                 .map(|at| if has_time_filter { at.min(Instant::now() + TIME_FILTER_STREAM) } else { at });
-            let framer = Framer::new(subscription.plan(), Format::Events).speaking(dialect);
+            let framer =
+                Framer::new(subscription.plan(), Format::Events).speaking(dialect).with_full_xids(full_xids);
             // Nothing would tell the client of another handle, and its offsets are good only with their own.
             let bare = |handle: Handle| Handle { seal: None, ..handle };
             if self.mark.is_some() && continuation.handle.map(bare) != Some(bare(handle)) {
@@ -422,7 +427,8 @@ impl Shapes {
         // Some client libraries show their rows after every live response, and others only at an `up-to-date`.
         // Ending every long poll with one makes them all show the same states.
         let up_to_date = chunk.current || mode == Mode::LongPoll;
-        let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+        let framer =
+            Framer::new(subscription.plan(), Format::Array).speaking(dialect).with_full_xids(full_xids);
         let body = Box::pin(changes_through(end, up_to_date, chunk, feed, framer)).await?;
         Ok((Offset::Through(end), up_to_date, body))
     }
@@ -442,7 +448,9 @@ impl Shapes {
             return Err(HELD_UP);
         }
         let mut feed = subscription.follow(after);
-        let framer = Framer::new(subscription.plan(), Format::Array).speaking(dialect);
+        let framer = Framer::new(subscription.plan(), Format::Array)
+            .speaking(dialect)
+            .with_full_xids(self.serve.full_xids());
         let body = changes_through(end, up_to_date, feed.next().await?, feed, framer).await?;
         Ok((Offset::Through(end), up_to_date, body))
     }

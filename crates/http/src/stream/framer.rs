@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use sv_model::{Position, Row, Witness};
+use sv_ports::FullXids;
 use sv_query::Plan;
 use sv_serve::{Event, Feed, Refusal, Snapshot};
 
@@ -40,6 +41,8 @@ pub struct Framer {
     plan: Arc<Plan>,
     format: Format,
     dialect: Dialect,
+    /// With these, `txids` also has the full id of a transaction, if that is another number.
+    full_xids: Option<FullXids>,
     piece: Vec<u8>,
     /// As in [`Text`].
     shared: Vec<(usize, Bytes)>,
@@ -62,6 +65,7 @@ impl Framer {
             plan: plan.clone(),
             format,
             dialect: Dialect::default(),
+            full_xids: None,
             piece,
             shared: Vec::new(),
             earlier_bytes,
@@ -76,6 +80,10 @@ impl Framer {
         Framer { dialect, ..self }
     }
 
+    pub fn with_full_xids(self, full_xids: FullXids) -> Framer {
+        Framer { full_xids: Some(full_xids), ..self }
+    }
+
     /// A new one that begins its first piece in an empty buffer.
     pub fn writing_to(self, piece: Vec<u8>) -> Framer {
         Framer { piece, ..self }
@@ -87,7 +95,11 @@ impl Framer {
 
     /// An empty one that writes as this one does.
     pub fn fork(&self) -> Framer {
-        Framer::new(&self.plan, self.format).speaking(self.dialect)
+        Framer {
+            dialect: self.dialect,
+            full_xids: self.full_xids.clone(),
+            ..Framer::new(&self.plan, self.format)
+        }
     }
 
     pub fn row(&mut self, row: &Row) {
@@ -187,6 +199,12 @@ impl Framer {
         match self.dialect.lift {
             lift if lift.is_none() => self.piece.extend_from_slice(change),
             lift => message::write_with_lsn(&mut self.piece, change, lift.shown(position).0),
+        }
+        let xid = event.candidate.xid;
+        if let Some(full) =
+            self.full_xids.as_ref().and_then(|it| it.of(xid)).filter(|it| *it != u64::from(xid))
+        {
+            message::add_txid(&mut self.piece, full);
         }
         message::write_relation(&mut self.piece, event.relation.0.into());
         self.piece.extend_from_slice(br#","op_position":"#);

@@ -68,6 +68,14 @@ pub fn write_with_lsn(out: &mut Vec<u8>, change: &[u8], lsn: u64) {
     out.extend_from_slice(&change[start + digits..]);
 }
 
+/// Adds an id to the `txids` with which a message of [`change`] ends.
+pub fn add_txid(out: &mut Vec<u8>, txid: u64) {
+    out.pop();
+    out.push(b',');
+    write_number(out, txid);
+    out.push(b']');
+}
+
 fn write_change(out: &mut Vec<u8>, plan: &Plan, Event { operation, candidate, .. }: &Event) {
     let (before, after) = (Cells::of(candidate.before.as_ref()), Cells::of(candidate.after.as_ref()));
     let full = plan.replica == ReplicaMode::Full;

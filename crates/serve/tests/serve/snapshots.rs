@@ -44,7 +44,8 @@ async fn a_snapshot_from_before_a_crash_claims_nothing_after_it() {
     serve.subscribe(&shape("tasks", "project = 1")).await.unwrap();
     let flushed = world.commit([]);
     let (reused, position) = (flushed.0 as Xid + 100, Position(flushed.0 + 5));
-    world.0.lock().snapshot = Some(SourceSnapshot { next: reused + 1, running: Vec::new(), position });
+    world.0.lock().snapshot =
+        Some(SourceSnapshot { next: reused + 1, wraparounds: None, running: Vec::new(), position });
     let crash = async {
         sleep(MOMENT).await;
         world.0.lock().begin_incarnation(Incarnation(1));
@@ -63,7 +64,7 @@ async fn such_a_write_is_left_to_the_stream_if_it_commits_while_the_first_sync_w
     assert!(first_sync_claims(&serve, world.commit([]).0 as Xid).await);
     let earlier = world.0.lock().commit_after(600);
     let (next, position) = (earlier.0 as Xid + 1, Position(earlier.0 + 5));
-    world.0.lock().snapshot = Some(SourceSnapshot { next, running: Vec::new(), position });
+    world.0.lock().snapshot = Some(SourceSnapshot { next, wraparounds: None, running: Vec::new(), position });
     sleep(MOMENT).await;
     let write = async {
         sleep(MOMENT).await;

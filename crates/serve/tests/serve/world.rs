@@ -368,7 +368,8 @@ impl Ingest for World {
     async fn snapshot(&self) -> Result<SourceSnapshot, IngestError> {
         let mut inner = self.0.lock();
         let position = inner.database.position;
-        let current = SourceSnapshot { next: position.0 as Xid + 1, running: Vec::new(), position };
+        let current =
+            SourceSnapshot { next: position.0 as Xid + 1, wraparounds: None, running: Vec::new(), position };
         Ok(inner.snapshot.take().unwrap_or(current))
     }
 

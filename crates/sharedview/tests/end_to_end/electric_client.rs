@@ -8,16 +8,17 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use sv_checker::{Position, Refetches, now};
-use sv_testbed::{Process, Scratch, eventually, install};
+use sv_testbed::{Engine, EngineOptions, Postgres, Process, Scratch, eventually, install};
 
 use crate::scene::{PATIENCE, Processes, Scene, TEAMS, tiny_pages, visible_to};
 
-const FILES: [(&str, &str); 7] = [
+const FILES: [(&str, &str); 8] = [
     ("package.json", include_str!("../../../../tests/clients/package.json")),
     ("package-lock.json", include_str!("../../../../tests/clients/package-lock.json")),
     ("follow.mjs", include_str!("../../../../tests/clients/follow.mjs")),
     ("ecosystem.mjs", include_str!("../../../../tests/clients/ecosystem.mjs")),
     ("libraries.mjs", include_str!("../../../../tests/clients/libraries.mjs")),
+    ("pglite-sync.mjs", include_str!("../../../../tests/clients/pglite-sync.mjs")),
     ("tutorial.mjs", include_str!("../../../../tests/clients/tutorial.mjs")),
     ("until.mjs", include_str!("../../../../tests/clients/until.mjs")),
 ];
@@ -139,4 +140,15 @@ async fn it_takes_a_new_handle_and_keeps_its_rows_when_the_source_restarts() -> 
     scene.excuse(from, Refetches::None);
     assert_eq!(scene.judge().await?.refetches, 0);
     Ok(())
+}
+
+#[tokio::test]
+async fn pglite_sync_loses_nothing_under_the_guard() -> Result<()> {
+    let postgres = Postgres::start().await?;
+    let options =
+        EngineOptions::default().flag("--database-url", postgres.url()).flag("--page-bytes", "4KiB");
+    let engine = Engine::start_with(options).await?;
+    let guard = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/typescript/src/pglite-sync.ts");
+    let setting = json!({ "url": engine.url(), "databaseUrl": postgres.url(), "guard": guard });
+    run_script("pglite-sync.mjs", setting, None).await
 }

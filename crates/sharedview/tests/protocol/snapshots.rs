@@ -1,7 +1,8 @@
 //! The transactions that a first sync says that it includes, on which `awaitTxId` relies.
 
 use anyhow::ensure;
-use sv_testbed::eventually;
+use serde_json::json;
+use sv_testbed::{Postgres, PostgresOptions, eventually};
 
 use crate::client::{PATIENCE, Page};
 use crate::{TASKS, World, ids};
@@ -60,4 +61,29 @@ async fn a_write_from_before_the_node_started_is_claimed() {
     await_claim(&world, &insert(&world, 4).await, &never).await;
     let page = world.shape("table=tasks&offset=-1").await;
     assert!(ids(&page.messages()).contains(&3) && claims(&page, &xid));
+}
+
+/// A page keeps every id and every claim, so it can safely wait only for a number that never comes again.
+#[tokio::test]
+async fn after_a_wraparound_a_change_has_its_full_id_too() {
+    let options = PostgresOptions { version: 18, ..PostgresOptions::default() };
+    let mut postgres = Postgres::start_with(options).await.unwrap();
+    postgres.set_wraparounds(3).await.unwrap();
+    let mut world = World::on_server(postgres, TASKS, &[]).await;
+    let page = world.shape("table=tasks&offset=-1").await;
+    let xid = insert(&world, 3).await;
+    let full: u64 = xid.parse().unwrap();
+    assert_eq!(full >> 32, 3);
+    let has_both = async |world: &World| {
+        let changes = world.poll("table=tasks", &page).await;
+        ensure!(changes.status == 200);
+        ensure!(changes.messages()[0]["headers"]["txids"] == json!([full as u32, full]));
+        Ok(())
+    };
+    has_both(&world).await.unwrap();
+
+    // This node is asked for no first sync.
+    world.engine.stop().await.unwrap();
+    world.engine.restart().await.unwrap();
+    eventually("the full id", PATIENCE, || has_both(&world)).await.unwrap();
 }

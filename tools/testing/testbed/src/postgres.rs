@@ -217,6 +217,14 @@ impl Postgres {
         Ok(errors.map(str::to_owned).collect())
     }
 
+    /// Restarts a server of version 18 as if its transaction ids had wrapped around so many times.
+    pub async fn set_wraparounds(&mut self, count: u32) -> Result<()> {
+        self.stop().await;
+        let program = tokio::task::spawn_blocking(install::postgres_clients).await??.join("pg_resetwal");
+        run(self.command(&program.to_string_lossy()).arg(format!("--epoch={count}")))?;
+        self.restart().await
+    }
+
     /// Changes a setting from the next restart on.
     pub fn set(&mut self, name: &str, value: impl ToString) {
         self.options.settings.push((name.to_owned(), value.to_string()));

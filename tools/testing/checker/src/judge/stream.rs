@@ -219,7 +219,7 @@ impl<'a> Stream<'a> {
             require!(keys.insert(&message.key), OutOfOrder, "a key twice in a transaction: {message:?}");
             let Headers { txids, last, .. } = &message.headers;
             require!(
-                txids.iter().map(|&xid| xid as u32).eq([step.xid]),
+                matches!(txids[..], [xid] | [_, xid] if txids[0] == u64::from(step.xid) && xid as u32 == step.xid),
                 WrongTxid,
                 "not {}: {message:?}",
                 step.xid
