@@ -23,3 +23,13 @@ A list whose join drops rows, or whose cursor has ties, holds up to twice the ro
 ## Test
 
 In `clients/typescript/test/live/collection-forms.ts`: "random lists are right through commits, alone".
+
+## It took other screens' rows after a sign-in
+
+A model's review of the fixes to the adapter met this once in 572 results of `outbox/tanstack.mjs`, and then wrote `clientcheck/list-filtered-by-a-join-is-short-after-a-switch`. After a change of organization or a sign-in, such a list was `ready` with the issues 130, 140 and 150, which another screen had loaded, where Postgres had 110, 120 and 130.
+
+While a collection loads again it is empty, and the adapter answered requests at once, so that revoked rows would be published as gone. TanStack DB took that for an empty page, and so had no boundary beyond which rows are strays. When the rows came, other screens' filled the list, and it asked for no more.
+
+A request with a limit now waits until the collection has its rows (`tanstack/demands.ts`). A live query publishes its withdrawals without it. An effect does not: with the same change, effects kept a signed-out user's rows. So their requests are still answered at once, and **an effect that is filtered by a join still has this bug** (`clientcheck/effect-filtered-by-a-join-is-wrong-after-a-switch`). Ending an effect's wait, as `Publisher.track` does for a live query, should fix it.
+
+The tests are the three that end in "after a sign-in", in `clients/typescript/test/live/collection-forms.ts`. The last is expected to fail.

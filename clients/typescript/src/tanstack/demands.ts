@@ -11,7 +11,7 @@ import type { Column } from "../delta.js"
 import { parametersOf } from "../keys.js"
 import type { ClientParts } from "../parts.js"
 import { reader } from "../values.js"
-import { noteRequest } from "./effects.js"
+import { isForEffect, noteRequest } from "./effects.js"
 import type { Hold, Holds } from "./holds.js"
 import { isForJoin } from "./internals.js"
 import { Source } from "./source.js"
@@ -127,7 +127,7 @@ export class Demands<T> {
       if (outcome instanceof Error && isRefusable(demand, outcome)) {
         demand.waiting!.reject(outcome)
         this.unload(request)
-      } else if (outcome === true || (isLoading && !demand.isFirst)) {
+      } else if (isLoading ? mayAnswerEmpty(request) && (outcome === true || !demand.isFirst) : outcome === true) {
         demand.hold?.release()
         demand.waiting?.resolve()
         demand.waiting = undefined
@@ -285,3 +285,9 @@ export class Demands<T> {
 /** A join has rows before it asks for their partners. A 401 is for the token, and the request must outlast that. */
 const isRefusable = ({ isFirst, isJoin, waiting }: Demand<unknown>, error: Error): boolean =>
   isFirst && !isJoin && waiting !== undefined && statusOf(error) !== 401
+
+/**
+ * A list that took an empty collection for its page would later fill up with other screens' rows, if a join drops its own.
+ * But an effect would hear of no row's exit while it waited.
+ */
+const mayAnswerEmpty = ({ limit, subscription }: LoadSubsetOptions): boolean => !limit || isForEffect(subscription)

@@ -21,6 +21,8 @@ const isOurs = (source: Collection) => originsOf(source).length > 0
 /** For each subscription, how many of its requests are unanswered, and the effect that it belongs to. */
 const [unanswered, effects] = [new WeakMap<object, number>(), new WeakMap<object, Effect>()]
 
+export const isForEffect = (subscription?: object): boolean => effects.has(subscription!)
+
 /** It is called with each request that must wait for its rows. */
 export function noteRequest(subscription: object, answered: Promise<void>): void {
   const add = (count: number) => unanswered.set(subscription, (unanswered.get(subscription) ?? 0) + count)

@@ -5,7 +5,7 @@ import { describe, type TestContext, test } from "node:test"
 import { setImmediate } from "node:timers/promises"
 import { deviceStore } from "../../src/device.js"
 import type { ClientOptions } from "../../src/index.js"
-import { seeded } from "../helpers.js"
+import { knownIssue, seeded } from "../helpers.js"
 import { MemoryRecords } from "../model/records.js"
 import { Link, tanstacks } from "./adapter-support.js"
 import { source, token, until } from "./support.js"
@@ -137,6 +137,73 @@ export function testForms(version: string): void {
           await on.client.close()
         }
       })
+    }
+
+    const firstRare: Form = ({ joined }) =>
+      joined
+        .where(({ board }) => db.eq(board.title, "rare"))
+        .orderBy(({ card }) => card.id)
+        .limit(3)
+        .select(({ card }) => ({ id: card.id }))
+
+    /** Another screen has later cards. `heard` has the ids that the effect of `listen` has been told of. */
+    async function beside(t: TestContext) {
+      let user: string | undefined = "9"
+      const [on, heard] = [app(t, INDEXED, { token: () => user && token(user) }), new Set<number>()]
+      await open(({ all }) => all.where(({ card }) => db.gte(card.id, 3020)), on).preload()
+      async function signInAgain(isEmpty: () => boolean) {
+        user = undefined
+        await on.client.refresh()
+        await until("the rows have gone", isEmpty)
+        user = "9"
+        await on.client.refresh()
+      }
+      async function listen(form: Form) {
+        const effect = db.createEffect<Item>({
+          query: () => form(on) as App["all"],
+          onEnter: ({ value }) => void heard.add(value.id),
+          onExit: ({ value }) => void heard.delete(value.id),
+        })
+        t.after(() => effect.dispose())
+        await until("the effect has all its rows", () => heard.size === 3 && !on.cards.isLoadingSubset)
+      }
+      return { on, heard, listen, signInAgain }
+    }
+
+    test("a list that is filtered by a join takes no other screen's rows for its own after a sign-in", async (t) => {
+      const [{ agrees }, { on, signInAgain }] = [await judge(t), await beside(t)]
+      const live = open(firstRare, on)
+      await agrees(live, firstRare, "the list")
+      await signInAgain(() => live.toArray.length === 0)
+      await agrees(live, firstRare, "after the sign-in, the list")
+    })
+
+    test("an effect with a limit loses its rows at a sign-out, and has them after a sign-in", async (t) => {
+      await judge(t)
+      const { heard, listen, signInAgain } = await beside(t)
+      await listen(({ all }) =>
+        all
+          .orderBy(({ card }) => card.id)
+          .orderBy(({ card }) => card.rank)
+          .limit(3),
+      )
+      await signInAgain(() => heard.size === 0)
+      await until("it has them again", () => [...heard].sort().join() === "3000,3001,3002")
+    })
+
+    if (version === "@tanstack/db") {
+      knownIssue(
+        "an effect that is filtered by a join has its own rows after a sign-in",
+        /another screen's rows/,
+        async (t) => {
+          await judge(t)
+          const { heard, listen, signInAgain } = await beside(t)
+          await listen(firstRare)
+          await signInAgain(() => heard.size === 0)
+          await until("the effect has rows again", () => heard.size === 3)
+          assert.deepEqual([...heard].sort(), [3000, 3005, 3010], "it has another screen's rows")
+        },
+      )
     }
 
     // The fault depends on an order inside TanStack DB that differs from run to run.
