@@ -12,6 +12,8 @@ At `abec9e5b` an imported shape had one hash for each table, of the printed text
 
 **The translator writes down each question that it asks the database.** Such a [premise](../../crates/model/src/policies.rs) is, for example, "which policies apply to this role on this table", or "may the owner of that function read these columns". The file has each with a hash of its answer. An answer has outcomes and no owners' names or oids, so it is the same in CI and in production.
 
+**What a name in a quoted body resolves to is a premise too,** since Postgres [looks it up at each call](../bugs/migration-changes-what-a-helper-means.md).
+
 **The leader answers the premises of the files in the log, and no others.** A single process now logs its first file too, as a cluster did. [One query](../../crates/postgres/sql/policies.sql) answers them from the catalog, with no privilege.
 
 **The stream compares stamps at each write to a catalog,** as before. A stamp now has a function's stored definition in place of its `xmin`, and the outcome of each test of a privilege. A harmless change so causes no doubt at all, and needs no lock. No event trigger fires for a role, so the trigger's event for policies is deleted, and a session that polls reads the digest before every batch.
@@ -47,4 +49,4 @@ The import translates everything twice, since the hashes must be read before the
 
 ## Tests
 
-[`changed_rights.rs`](../../crates/sharedview/tests/protocol/shape_tools/changed_rights.rs) and [`changed_policies.rs`](../../crates/sharedview/tests/protocol/shape_tools/changed_policies.rs).
+[`changed_rights.rs`](../../crates/sharedview/tests/protocol/shape_tools/changed_rights.rs), [`changed_names.rs`](../../crates/sharedview/tests/protocol/shape_tools/changed_names.rs) and [`changed_policies.rs`](../../crates/sharedview/tests/protocol/shape_tools/changed_policies.rs).

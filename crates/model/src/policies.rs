@@ -32,6 +32,10 @@ pub enum Check {
     Function,
     /// What else the `search_path`, or else the role's, could make of a table's or a function's bare name.
     Name,
+    /// The functions, operators and types, other than Postgres's own, that the same path finds for some names.
+    Overloads,
+    /// Which of the `columns` a table has, and their types. Postgres stops no change to those that a quoted body reads.
+    Columns,
     /// The values with which the role's sessions may begin for a setting.
     Setting,
     /// The hash that earlier releases wrote, of all of a table's policies and of the functions that they may call.
@@ -46,11 +50,11 @@ pub enum Check {
 #[serde(deny_unknown_fields)]
 pub struct Premise {
     pub check: Check,
-    /// A schema or a setting, or a table's schema and name, or those of a function and then its arguments' types.
+    /// A schema, a setting or some names, or a table's schema and name, or those of a function and then its arguments' types.
     pub of: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub role: Option<String>,
-    /// In place of `role`, the `SECURITY DEFINER` function whose owner acts.
+    /// In place of `role`, the `SECURITY DEFINER` function whose owner acts. It follows the path of `role` if both are given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner_of: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

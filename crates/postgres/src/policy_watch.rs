@@ -27,6 +27,8 @@ const DIGEST: &str = "WITH named AS (SELECT oid, xmin FROM pg_class
       UNION ALL SELECT attnum::oid, xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT oid FROM named)) AND attnum > 0
       UNION ALL SELECT oid, xmin FROM pg_policy
       UNION ALL SELECT oid, xmin FROM pg_proc WHERE oid >= 16384
+      UNION ALL SELECT oid, xmin FROM pg_operator WHERE oid >= 16384
+      UNION ALL SELECT oid, xmin FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typelem = 0
       UNION ALL SELECT oid, xmin FROM pg_namespace
       UNION ALL SELECT oid, xmin FROM pg_enum
       UNION ALL SELECT datdba, xmin FROM pg_database

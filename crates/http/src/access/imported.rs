@@ -22,18 +22,32 @@ const WORDS_OF_TIME: [&str; 9] = [
     "localtimestamp",
 ];
 
+/// Finds a key of the shape's that has slipped into its `policies`, as one does below `[shapes.NAME.policies]`.
+fn stray_key(recorded: &Recorded) -> Option<&str> {
+    match recorded {
+        Recorded::Hashes(hashes) => hashes.keys().map(String::as_str).find(|it| !it.contains('.')),
+        Recorded::Premises(premises) => {
+            let has_stray =
+                |it: &Premise| it.columns.is_some() && ![Check::Select, Check::Columns].contains(&it.check);
+            premises.iter().any(has_stray).then_some("columns")
+        }
+    }
+}
+
 pub struct Imported {
     /// It is `None` if the shape has only the comment, so that nothing shows which policies it came from.
     pub premises: Option<Vec<Premise>>,
+    pub stray_key: Option<String>,
 }
 
 impl Imported {
     pub fn new(shape: &NamedShape, recorded: Option<Recorded>) -> Imported {
+        let stray_key = recorded.as_ref().and_then(stray_key).map(String::from);
         let premises = recorded.map(|it| match it {
             Recorded::Premises(premises) => premises,
             Recorded::Hashes(hashes) => premises_of_earlier_release(shape, &hashes),
         });
-        Imported { premises }
+        Imported { premises, stray_key }
     }
 
     /// Says what no longer holds, if anything.

@@ -54,6 +54,13 @@ impl ShapesFile {
             parse_duration(age)
                 .map_err(|error| AccessError(file.at(["limits", "max_offset_age", ""], &error)))?;
         }
+        if let Some((name, key)) =
+            file.imported.iter().find_map(|(name, it)| Some((name, it.stray_key.as_ref()?)))
+        {
+            let message =
+                format!("`{key}` is inside `policies`, where it would be ignored: move it above them");
+            return Err(AccessError(file.about(name, "policies", &message)));
+        }
         Ok(file)
     }
 

@@ -1,5 +1,6 @@
 //! The commands for a file of named shapes, which need only the database.
 
+mod changed_names;
 pub mod changed_policies;
 mod changed_rights;
 mod imported;

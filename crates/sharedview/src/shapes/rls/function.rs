@@ -9,6 +9,7 @@ use sv_postgres::Describer;
 use sv_query::Lexeme;
 
 use super::super::sql::{Item, parse, print};
+use super::names::Names;
 use super::reading::{FUNCTION, Reading, Tree, check_operators, check_usable};
 use super::syntax::has_any;
 
@@ -112,22 +113,12 @@ impl Function {
         if matches!(&*self.language, "sql" | "plpgsql") { parse(&self.source) } else { Ok(Vec::new()) }
     }
 
-    /// The names that Postgres may look up by the search path whenever it runs.
-    pub fn bare_names(&self) -> Result<Vec<String>> {
-        fn collect(items: &[Item], names: &mut Vec<String>) {
-            for (at, item) in items.iter().enumerate() {
-                match item {
-                    Item::Parentheses(inner) => collect(inner, names),
-                    _ if items[..at].last().is_some_and(|it| it.is(".")) => {}
-                    token => names.extend(token.name().map(String::from)),
-                }
-            }
-        }
-        let mut names = Vec::new();
-        if self.tree.is_none() {
-            collect(&self.body()?, &mut names);
-        }
-        Ok(names)
+    /// The names that Postgres looks up whenever it runs, given what it made of them.
+    pub fn names(&self, reading: &Reading) -> Result<Names> {
+        Ok(match self.tree {
+            Some(_) => Names::default(),
+            None => Names::of(&self.body()?, reading, &self.variables),
+        })
     }
 
     /// The search paths that it may run with, given those of its caller.

@@ -5,6 +5,7 @@ mod canonical;
 mod catalog;
 pub mod compare;
 mod function;
+mod names;
 mod reading;
 mod session;
 mod syntax;

@@ -53,6 +53,11 @@ impl Tree {
         self.numbers().filter(|(name, _)| matches!(*name, "opno" | "opnos")).map(|(_, id)| id).collect()
     }
 
+    /// Postgres's own have ids under 16384.
+    pub fn has_operator_of_extension(&self) -> bool {
+        self.operators().iter().any(|it| it.parse().is_ok_and(|id: u32| id >= 16384))
+    }
+
     /// Each function that is given text, with the collation of that. The function is 0 for syntax such as `GREATEST`.
     fn calls_on_text(&self) -> Vec<(&str, &str)> {
         let (mut function, mut calls) = (None, Vec::new());

@@ -1,15 +1,16 @@
 //! Turns a table's policies into one filter. Whatever it does not know it leaves as it is, for the planner to refuse.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use sv_model::{Check, Premise, TableName};
 use sv_postgres::Describer;
 use sv_query::Lexeme;
 
-use super::super::sql::{Item, bare, is_select, parse, print};
+use super::super::sql::{Item, bare, is_select, parse, print, quoted};
 use super::catalog::{self, Rights};
 use super::function::{Function, SearchPath};
+use super::names::Names;
 use super::reading::{FUNCTION, Reading, Tree};
 use super::session::ELEMENTS;
 use super::syntax::{arguments, selected, selected_from_call};
@@ -34,8 +35,7 @@ struct Scope {
     paths: Vec<SearchPath>,
     /// Whether Postgres looks up the names of tables and functions as that role.
     resolves_names: bool,
-    /// Those of the names that have no schema.
-    bare_names: Vec<String>,
+    names: Names,
     forbids_policies: bool,
     /// The columns that the role may read, unless those are all, for each table of a subquery. They come with the place of
     /// the premise that lists those which are read.
@@ -66,8 +66,12 @@ pub struct Translator<'a> {
     expansions: usize,
     /// The role of the session.
     role: String,
+    /// The schema of the shape's table.
+    schema: String,
     /// All that the translation has learned from the database, and that could change who reads what.
     premises: Vec<Premise>,
+    /// The premises about the names in quoted bodies, with the names that each is to list.
+    listing: BTreeMap<Premise, BTreeSet<String>>,
 }
 
 fn enclosed(items: &[Item]) -> Item {
@@ -114,7 +118,9 @@ impl<'a> Translator<'a> {
             aliases: BTreeSet::new(),
             expansions: 0,
             role: String::new(),
+            schema: String::new(),
             premises: Vec::new(),
+            listing: BTreeMap::new(),
         }
     }
 
@@ -125,7 +131,7 @@ impl<'a> Translator<'a> {
         alias: Item,
         role: &str,
     ) -> Result<(Option<Vec<Item>>, BTreeSet<Premise>)> {
-        self.role = role.into();
+        (self.role, self.schema) = (role.into(), table.schema.clone());
         // PostgREST puts the table's own schema first.
         let configured =
             catalog::search_paths(self.database, role).await?.into_iter().map(SearchPath::Configured);
@@ -150,7 +156,14 @@ impl<'a> Translator<'a> {
                 );
             }
         }
-        Ok((filter, self.premises.into_iter().collect()))
+        let listed =
+            self.listing.into_iter().filter(|(_, names)| !names.is_empty()).map(|(premise, names)| {
+                match premise.check {
+                    Check::Columns => Premise { columns: Some(Vec::from_iter(names)), ..premise },
+                    _ => Premise { of: Vec::from_iter(names), ..premise },
+                }
+            });
+        Ok((filter, self.premises.into_iter().chain(listed).collect()))
     }
 
     /// Notes what it takes for Postgres to find a table or a function here, if it looks that up by its name.
@@ -159,17 +172,33 @@ impl<'a> Translator<'a> {
             return;
         }
         self.premises.push(scope.premise(Check::Usage, &object[..1]));
-        if scope.bare_names.iter().any(|it| it == object[1]) {
-            let search_path = match &scope.paths[..] {
-                [SearchPath::Configured(path)] => Some(path.clone()),
-                _ => None,
-            };
-            self.premises.push(Premise {
-                role: Some(self.role.clone()),
-                search_path,
-                ..Premise::new(Check::Name, object)
-            });
+        let search = self.search(Check::Name, object, scope);
+        let within = |schema: &str| Premise { search_path: Some(quoted(schema)), ..search.clone() };
+        if scope.names.bare.contains(object[1]) {
+            // PostgREST puts the shape's schema first, and Postgres's default has `public`.
+            let may_be_first =
+                search.search_path.is_none() && !["public", object[0]].contains(&&*self.schema);
+            self.premises.extend(may_be_first.then(|| within(&self.schema)));
+            self.premises.push(search);
+        } else if let [schema, _, _types] = object {
+            // A function that is given its schema can still be overloaded there.
+            self.premises.push(within(schema));
         }
+    }
+
+    /// A premise about what the search path finds here.
+    fn search(&self, check: Check, of: &[&str], scope: &Scope) -> Premise {
+        let search_path = match &scope.paths[..] {
+            [SearchPath::Configured(path)] => Some(path.clone()),
+            _ => None,
+        };
+        Premise { role: Some(self.role.clone()), search_path, ..scope.premise(check, of) }
+    }
+
+    /// Notes names whose meaning goes by which columns the table has, and by their types.
+    fn note_columns(&mut self, table: Vec<String>, names: impl IntoIterator<Item = String>) {
+        let premise = Premise { check: Check::Columns, of: table, ..Premise::default() };
+        self.listing.entry(premise).or_default().extend(names);
     }
 
     async fn policies(
@@ -304,6 +333,8 @@ impl<'a> Translator<'a> {
                     );
                     let read = self.premises[*premise].columns.get_or_insert_default();
                     read.extend(items[2].name().map(String::from).filter(|it| !read.contains(it)));
+                    let written = items[2].name().and_then(|it| scope.names.all.get(it));
+                    self.note_columns(self.premises[*premise].of.clone(), written.cloned());
                 }
                 let renamed = scope.tables.iter().rfind(|(name, _)| Some(&**name) == table.name());
                 (1, renamed.map_or(table, |(_, new)| new).clone())
@@ -348,6 +379,7 @@ impl<'a> Translator<'a> {
             let body = function.select(self.database, &paths, &role).await.with_context(failed)?;
             self.bodies.insert(key.clone(), body);
         }
+        let names = function.names(&self.bodies[&key])?;
         let Reading { select, tree } = self.bodies[&key].clone();
         if function.has_text_result && tree.has_own_collation()
             || self.trees.iter().any(|it| it.passes_collation_to(&function.id))
@@ -363,12 +395,14 @@ impl<'a> Translator<'a> {
                 .as_ref()
                 .map(|_| function.signature.clone())
                 .or(scope.owner_of.clone()),
-            bare_names: function.bare_names()?,
+            names,
             paths,
             forbids_policies: scope.forbids_policies || function.forbids_policies(),
             resolves_names: function.tree.is_none(),
             ..Scope::default()
         };
+        let overloads = self.search(Check::Overloads, &[], &inner);
+        self.listing.entry(overloads).or_default().extend(inner.names.overloadable.clone());
         let mut values = Vec::new();
         for argument in &arguments {
             ensure!(!argument.iter().any(|it| it.is("=>")), "{}: it has a named argument", failed());
@@ -471,6 +505,7 @@ impl<'a> Translator<'a> {
                     policies.extend(Box::pin(self.policies((&found, &rights), new.clone(), scope)).await?);
                     scope.readable.push((known_as.into(), rights.columns, self.premises.len()));
                     let select = scope.premise(Check::Select, &[schema_name, table_name]);
+                    self.note_columns(select.of.clone(), scope.names.values.clone());
                     self.premises.push(Premise { columns: Some(Vec::new()), ..select });
                     done.extend(
                         table[..3].iter().chain(Some(&new).filter(|it| it.name() != name.name())).cloned(),
