@@ -215,7 +215,8 @@ export class Tab {
         continue
       }
       if (query.status === "cached" || query.status === "partial") {
-        assert(!this.#shown.delete(query) || query.error, `${query.key} has lost its exact rows`)
+        const isRefused = Object(query.error).status >= 400
+        assert(!this.#shown.delete(query) || isRefused, `${query.key} has lost its exact rows`)
         this.browser.judgeLocal(query, this.user!)
         continue
       }
