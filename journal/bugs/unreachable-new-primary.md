@@ -37,13 +37,21 @@ A failover tool points the remaining standbys at the new primary. So while a lis
 
 The health check warns of each listed host that cannot be reached, and the manual no longer denies the bug.
 
+### A standby of another system
+
+A model's review of this fix found that it compared only timelines. Its script is `lapsecheck/leftover-standby-of-another-cluster-stops-the-engine`. After a major upgrade or a restore from a dump, the primary is on timeline 1 of a new system, and a standby that has yet to be rebuilt may be on a later timeline of the former one. As soon as a third host was stopped, the engine called its primary replaced, and served nothing. `abec9e5b` went on.
+
+A standby now counts only if it has the primary's system identifier. Some providers refuse `pg_control_system()`, so the primary is asked on a replication connection too, but only while a standby seems to be ahead of it. Until it answers, the standby counts. The test is `a_later_timeline_of_another_system_replaces_no_primary`.
+
+The same review accepted the proof as far as it goes: no rule both serves through a standby's death and leaves a replaced primary. The promises would allow stopping in both cases, so going on is a choice. It confirmed that an engine with `synchronized_standby_slots` answers 503 in the second history.
+
 ## Cost
 
 One connection to each standby every 5 s from each ingester, while a host is down. A dead host stays a warning until it leaves the URL.
 
 ## What is left
 
-The bug remains if no listed server that the engine can reach is on the new timeline, as with one standby, or one host name. There is no warning for one host name, since the engine then knows of no standby.
+The bug remains if no listed server that the engine can reach is on the new timeline, as with one standby, or one host name. There is no warning for one host name, since the engine then knows of no standby. Nor are standbys asked while every listed host answers, so one that follows an unlisted new primary goes unnoticed.
 
 ## Tests
 

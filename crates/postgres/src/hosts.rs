@@ -44,6 +44,8 @@ const TIMELINE: &str = "CASE WHEN NOT pg_is_in_recovery() \
 pub struct Primary {
     pub address: Arc<Address>,
     pub server: SourceServer,
+    /// As in [`History`].
+    pub system: u64,
 }
 
 impl Primary {
@@ -65,8 +67,16 @@ pub struct Host {
     pub address: Arc<Address>,
     /// It is `None` until the first attempt to ask has ended.
     pub answer: Option<Result<Answer, Outage>>,
-    /// The timeline that it replays, if it is a standby. That is asked only while another host cannot be reached.
-    replayed: Option<u32>,
+    /// It is asked for only [while it may matter](is_history_wanted).
+    history: Option<History>,
+}
+
+/// The WAL that a server writes or replays.
+#[derive(Clone, Copy)]
+struct History {
+    /// The system identifier. A major upgrade or a restore from a dump gives a new one, whose timelines begin again at 1.
+    system: u64,
+    timeline: u32,
 }
 
 #[derive(Clone, Deserialize)]
@@ -84,6 +94,11 @@ impl Host {
 
     fn is_standby(&self) -> bool {
         matches!(&self.answer, Some(Ok(answer)) if answer.timeline.is_none())
+    }
+
+    /// Its history, if it is a standby that replays a later timeline than this.
+    fn history_after(&self, timeline: u32) -> Option<History> {
+        self.history.filter(|it| self.is_standby() && it.timeline > timeline)
     }
 
     pub fn is_unreachable(&self) -> bool {
@@ -134,7 +149,7 @@ impl Hosts {
         let hosts = addresses.into_iter().map(|address| Host {
             address: Arc::new(address),
             answer: None,
-            replayed: None,
+            history: None,
         });
         let replication = REPLICATION.replace("@name@", name);
         Hosts {
@@ -201,9 +216,10 @@ impl Hosts {
         self.hosts.until(|hosts| successor(hosts, address, timeline)).await
     }
 
-    /// Waits until a standby replays a later timeline than this, and returns it. Its primary may be out of reach.
-    pub async fn overtaken(&self, timeline: u32) -> Arc<Address> {
-        self.hosts.until(|hosts| witness(hosts, timeline).map(|host| host.address.clone())).await
+    /// Waits until a standby replays a later timeline than this primary's, and returns it. Its own may be out of reach.
+    pub async fn overtaken(&self, primary: &Primary) -> Arc<Address> {
+        let (system, timeline) = (Some(primary.system), primary.server.timeline);
+        self.hosts.until(|hosts| witness(hosts, system, timeline).map(|host| host.address.clone())).await
     }
 
     /// The [promoted](Hosts::promoted) host, if there is one now.
@@ -233,7 +249,7 @@ impl Hosts {
         let mut tasks = JoinSet::new();
         for index in 0..count {
             tasks.spawn(poll(self.hosts.clone(), self.sightings.clone(), index, self.question.clone()));
-            tasks.spawn(poll_replayed(self.hosts.clone(), index));
+            tasks.spawn(poll_history(self.hosts.clone(), index));
         }
         tasks
     }
@@ -246,14 +262,18 @@ fn successor(hosts: &[Host], address: &Arc<Address>, timeline: u32) -> Option<Ar
     later.or(hosts[..own].iter().find(|host| is_twin(host))).map(|host| host.address.clone())
 }
 
-fn witness(hosts: &[Host], timeline: u32) -> Option<&Host> {
-    hosts.iter().find(|host| host.is_standby() && host.replayed > Some(timeline))
+/// A standby that shows a primary to have been replaced. One of any system counts until the primary's is known.
+fn witness(hosts: &[Host], system: Option<u64>, timeline: u32) -> Option<&Host> {
+    let is_of_system = |history: History| system.is_none_or(|it| it == history.system);
+    hosts.iter().find(|host| host.history_after(timeline).is_some_and(is_of_system))
 }
 
 /// The primary on the latest timeline. If two standbys were promoted to the same one, it is the first in the URL.
 fn latest(hosts: &[Host]) -> Option<Arc<Address>> {
-    let primaries =
-        hosts.iter().filter(|host| host.timeline().is_some_and(|it| witness(hosts, it).is_none()));
+    let primaries = hosts.iter().filter(|host| {
+        let system = host.history.map(|it| it.system);
+        host.timeline().is_some_and(|timeline| witness(hosts, system, timeline).is_none())
+    });
     primaries.rev().max_by_key(|host| host.timeline()).map(|host| host.address.clone())
 }
 
@@ -296,21 +316,29 @@ async fn poll(hosts: watch::Sender<Vec<Host>>, sightings: Sightings, index: usiz
     }
 }
 
-/// Only a replication connection tells every role a standby's timeline. It is asked apart, so that it delays no other answer.
-async fn poll_replayed(hosts: watch::Sender<Vec<Host>>, index: usize) {
+/// A standby's history matters while some host cannot be reached, and a primary's if a standby seems to be ahead of it.
+fn is_history_wanted(hosts: &[Host], index: usize) -> bool {
+    match hosts[index].timeline() {
+        Some(timeline) => witness(hosts, None, timeline).is_some(),
+        None => hosts[index].is_standby() && hosts.iter().any(Host::is_unreachable),
+    }
+}
+
+/// Only a replication connection tells every role a server's history. It is asked apart, so that it delays no other answer.
+async fn poll_history(hosts: watch::Sender<Vec<Host>>, index: usize) {
     let address = hosts.borrow()[index].address.clone();
     loop {
-        let is_wanted =
-            |hosts: &Vec<Host>| hosts[index].is_standby() && hosts.iter().any(Host::is_unreachable);
-        hosts.until(|hosts| is_wanted(hosts).then_some(())).await;
+        hosts.until(|hosts| is_history_wanted(hosts, index).then_some(())).await;
         let ask = async {
             let mut connection = Connection::open_for_replication(&address).await?;
-            let [_system, timeline] = first_row(&mut connection, "IDENTIFY_SYSTEM").await?;
-            number(&timeline)
+            let [system, timeline] = first_row(&mut connection, "IDENTIFY_SYSTEM").await?;
+            Ok(History { system: number(&system)?, timeline: number(&timeline)? })
         };
-        let replayed = answered(ask).await.ok();
-        hosts.send_modify(|hosts| hosts[index].replayed = replayed.or(hosts[index].replayed));
+        let history = answered(ask).await.ok();
+        hosts.send_modify(|hosts| hosts[index].history = history.or(hosts[index].history));
         sleep(ADDRESS_INTERVAL).await;
-        hosts.send_modify(|hosts| hosts[index].replayed = hosts[index].replayed.filter(|_| is_wanted(hosts)));
+        hosts.send_modify(|hosts| {
+            hosts[index].history = hosts[index].history.filter(|_| is_history_wanted(hosts, index));
+        });
     }
 }

@@ -288,7 +288,7 @@ pub fn spawn(session: Arc<SessionState>) {
                 successor = session.target.hosts.promoted(&primary.address, primary.server.timeline) => {
                     Err::<Infallible, _>(Error::NewPrimary(successor.to_string()))
                 }
-                standby = session.target.hosts.overtaken(primary.server.timeline) => {
+                standby = session.target.hosts.overtaken(primary) => {
                     Err(Error::NewPrimary(format!("the server that {standby} follows")))
                 }
                 () = address_moves(primary) => Err(Error::WrongServer),

@@ -315,7 +315,7 @@ impl PostgresSource {
             if inspected.has_failover_slots() { String::new() } else { format!("timeline {timeline} ") };
         let identity = format!("system {system} database {database}, {timeline}schema {secret_hash}")
             + &money.identity();
-        let primary = Primary { address: address.clone(), server };
+        let primary = Primary { address: address.clone(), server, system: number(&system)? };
         let acquired = AcquiredSlot {
             primary,
             slot,

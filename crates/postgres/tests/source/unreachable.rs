@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use sv_model::Catalog;
 use sv_ports::Source;
 use sv_postgres::PostgresSource;
-use sv_testbed::{Link, Postgres, Proxy, eventually, free_port};
+use sv_testbed::{Link, Postgres, PostgresOptions, Proxy, eventually, free_port};
 
 use crate::follower::{Follower, LIMIT, source_config, until};
 
@@ -68,6 +68,32 @@ async fn an_old_primary_is_left_once_a_standby_follows_the_new_one() -> Result<(
     eventually("the end of the old primary's session", LIMIT, has_ended).await?;
     let refusal = source.open(false).await.err().map(|it| it.to_string()).unwrap_or_default();
     assert!(refusal.contains("has been replaced"), "{refusal}");
+    Ok(())
+}
+
+/// A major upgrade or a restore from a dump leaves such a standby, until that is rebuilt.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_timeline_of_another_system_replaces_no_primary() -> Result<()> {
+    let first =
+        Postgres::start_with(PostgresOptions::default().set("log_replication_commands", "on")).await?;
+    let former = first.standby(free_port()?, &[]).await?;
+    former.promote().await?;
+    let leftover = former.standby(free_port()?, &[]).await?;
+    let primary = Postgres::start().await?;
+    let url = Postgres::url_of_ports(&[primary.port(), leftover.port(), free_port()?]);
+    let source = PostgresSource::new(source_config(url))?;
+    let follower = Follower::take(&source, Catalog::default()).await?;
+    let questions = || leftover.log().matches("IDENTIFY_SYSTEM").count();
+    let earlier = questions();
+    // The first answer has been acted on when the second question comes.
+    let is_asked_twice = async || {
+        ensure!(questions() >= earlier + 2);
+        Ok(())
+    };
+    eventually("the standby's timeline", LIMIT, is_asked_twice).await?;
+    follower.opened.session.head().await?;
+    let refusal = source.open(false).await.err().map(|it| it.to_string()).unwrap_or_default();
+    assert!(!refusal.contains("has been replaced"), "{refusal}");
     Ok(())
 }
 
