@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use sv_model::EvalError;
 use sv_model::value::array::Array;
-use sv_model::value::{Allowance, Evaluated, MISTYPED, Ty, Value};
+use sv_model::value::{Allowance, Evaluated, FIELD_ZERO, MISTYPED, NEGATIVE_LENGTH, Ty, Value};
 
 /// How much `replace` or a separator may add to its input. Nested calls would otherwise grow exponentially.
 const MAX_GROWTH_BYTES: usize = 16 << 10;
@@ -48,7 +48,7 @@ impl StringFunction {
             }
             (StringFunction::Substring, [Text(text), Int(start)]) => between(text, *start, i64::MAX),
             (StringFunction::Substring, [_, _, Int(..0)]) => {
-                return Err(EvalError("negative substring length not allowed"));
+                return Err(NEGATIVE_LENGTH);
             }
             (StringFunction::Substring, [Text(text), Int(start), Int(count)]) => {
                 between(text, *start, start + count)
@@ -66,7 +66,7 @@ impl StringFunction {
             (StringFunction::SplitPart, [Text(text), Text(delimiter), Int(number)]) => {
                 let parts = split(text, delimiter, allowance)?;
                 let skipped = number.unsigned_abs().checked_sub(1);
-                let skipped = skipped.ok_or(EvalError("field position must not be zero"))? as usize;
+                let skipped = skipped.ok_or(FIELD_ZERO)? as usize;
                 let part = if *number > 0 { parts.get(skipped) } else { parts.iter().nth_back(skipped) };
                 part.copied().unwrap_or_default().into()
             }

@@ -2,7 +2,7 @@
 
 use super::array::Array;
 use super::time::{self, DAY};
-use super::{Allowance, Evaluated, MISTYPED, OUT_OF_RANGE, Ty, Value, numeric};
+use super::{Allowance, Evaluated, MISTYPED, OUT_OF_RANGE, Ty, Value, numeric, odd_text};
 use crate::EvalError;
 
 pub(super) const INTEGER_OUT_OF_RANGE: EvalError = EvalError("integer out of range");
@@ -40,7 +40,7 @@ pub fn apply<'a>(value: Value<'a>, from: &Ty, to: &Ty, allowance: &Allowance) ->
         }
         Value::Text(text) if matches!(to, Ty::Text | Ty::Varchar) => Ok(Value::Text(text)),
         Value::Text(text) if *from == Ty::Jsonb && !to.is_text() => from_json(&text, to, allowance),
-        Value::Text(text) => Value::input(to, &text, allowance),
+        Value::Text(text) => odd_text::cast(to, &text, allowance),
         Value::Bool(value) if to.is_text() => Ok(Value::Text(if value { "true" } else { "false" }.into())),
         value if to.is_text() => Value::input(to, &value.print(from).ok_or(MISTYPED)?, allowance),
         Value::Bool(value) => Ok(Value::Int(value.into())),
@@ -52,7 +52,7 @@ pub fn apply<'a>(value: Value<'a>, from: &Ty, to: &Ty, allowance: &Allowance) ->
             _ => integer(to, value.into()),
         },
         Value::Numeric(text) if to.is_float() => Value::input(to, &text, allowance),
-        Value::Numeric(text) => integer(to, numeric::round(&text).ok_or(OUT_OF_RANGE)?),
+        Value::Numeric(text) => integer(to, numeric::round(&text).ok_or(INTEGER_OUT_OF_RANGE)?),
         Value::Float(value) => from_float(value, from, to, allowance),
         Value::Micros(micros) => match to {
             Ty::Time if time::is_infinite(micros) => Ok(Value::Null),
@@ -91,7 +91,7 @@ fn from_float(value: f64, from: &Ty, to: &Ty, allowance: &Allowance) -> Evaluate
                 None => Value::input(to, &text, allowance),
             }
         }
-        _ if value.is_nan() => Err(OUT_OF_RANGE),
+        _ if value.is_nan() => Err(INTEGER_OUT_OF_RANGE),
         _ => integer(to, value.round_ties_even() as i128),
     }
 }

@@ -14,7 +14,9 @@ use crate::EvalError;
 pub const STEPS_PER_BYTE: usize = 4;
 const MAX_DEPTH: usize = 64;
 const TOO_DEEP: EvalError = EvalError("comparing jsonb that is nested over 64 deep is not supported");
-const MALFORMED: EvalError = EvalError("malformed JSON");
+pub(super) const MALFORMED: EvalError = EvalError("malformed JSON");
+pub(super) const NOT_AN_ARRAY: EvalError =
+    EvalError("cannot get the length of a jsonb value that is not an array");
 
 /// The outermost level of a jsonb value. Whatever is nested stays text.
 enum Json<'a> {
@@ -104,7 +106,7 @@ pub fn type_name(text: &str) -> &'static str {
 pub fn array_length(text: &str) -> Evaluated<usize> {
     match open(text)? {
         Json::Array(items) => Ok(items.len()),
-        _ => Err(EvalError("cannot get the length of a jsonb value that is not an array")),
+        _ => Err(NOT_AN_ARRAY),
     }
 }
 

@@ -8,6 +8,7 @@ pub mod interval;
 pub mod json;
 mod long_text;
 pub mod numeric;
+mod odd_text;
 pub mod printed;
 pub mod text;
 mod text_order;
@@ -35,6 +36,8 @@ pub const INVALID: EvalError = EvalError("invalid or unsupported input syntax");
 const BAD_SYNTAX: EvalError = EvalError("invalid input syntax");
 pub const OUT_OF_RANGE: EvalError = EvalError("value out of range");
 pub const DIVISION_BY_ZERO: EvalError = EvalError("division by zero");
+pub const NEGATIVE_LENGTH: EvalError = EvalError("negative substring length not allowed");
+pub const FIELD_ZERO: EvalError = EvalError("field position must not be zero");
 /// Binding makes this impossible. It is an error and not a panic, so that a bug would cost only one query.
 pub const MISTYPED: EvalError = EvalError("a value does not have the type that was planned");
 
@@ -185,6 +188,7 @@ impl EvalError {
     /// Whether the expression has no value in Postgres either. Any other error may be a limit of the engine's.
     pub fn is_certain(&self) -> bool {
         [BAD_SYNTAX, DIVISION_BY_ZERO, cast::INTEGER_OUT_OF_RANGE, cast::OTHER_JSON_TYPE].contains(self)
+            || [NEGATIVE_LENGTH, FIELD_ZERO, json::NOT_AN_ARRAY].contains(self)
     }
 }
 

@@ -39,7 +39,7 @@ const fn days_from(year: i64, month: i64, day: i64) -> i64 {
     year * 365 + leap_days + (153 * month + 2) / 5 + day - 719_469
 }
 
-fn days_in(year: i64, month: i64) -> i64 {
+pub(super) fn days_in(year: i64, month: i64) -> i64 {
     days_from(year + month / 12, month % 12 + 1, 1) - days_from(year, month, 1)
 }
 

@@ -8,6 +8,7 @@ mod fuzz;
 mod generate;
 mod migrations;
 mod model;
+mod odd_texts;
 mod orders;
 mod permissions;
 mod plans;

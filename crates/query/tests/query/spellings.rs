@@ -94,7 +94,7 @@ fn is_documented(expression: &str, error: &str, version: u32) -> bool {
 }
 
 /// Every sequence of up to `longest` of the parts.
-fn sequences(parts: &[&str], longest: usize) -> Vec<String> {
+pub fn sequences(parts: &[&str], longest: usize) -> Vec<String> {
     let mut all = vec![String::new()];
     for _ in 0..longest {
         let longer = all.iter().flat_map(|start| parts.iter().map(move |part| format!("{start}{part}")));
@@ -103,7 +103,7 @@ fn sequences(parts: &[&str], longest: usize) -> Vec<String> {
     all
 }
 
-fn characters(text: &str) -> Vec<&str> {
+pub fn characters(text: &str) -> Vec<&str> {
     text.split_inclusive(|_| true).collect()
 }
 
