@@ -230,15 +230,6 @@ impl PageReader {
         let read = || self.read_page(after.clone(), patience);
         let wait = |reserving| self.memory.wait(reserving, patience);
         let ((mut page, memory), room) = self.memory.large_rows.fit(read, large_bytes, drop, wait).await?;
-        // Otherwise the places at which a response is cut would give the length of a hidden column. The engine has
-        // already dropped those of a plan with relations.
-        let plan = self.subscription.plan();
-        if plan.relations.is_empty()
-            && plan.columns.len() < plan.table.columns.len()
-            && plan.aggregate.is_none()
-        {
-            page.rows.iter_mut().for_each(|row| *row = row.keep(&plan.columns));
-        }
         // The engine's copy holds room that other reads are waiting for, and a slow client must not keep that.
         page.rows.iter_mut().filter(|row| is_large(row)).for_each(|row| *row = row.detached());
         metrics::counter!("sharedview_first_sync_rows_total").increment(page.rows.len() as u64);

@@ -48,7 +48,7 @@ impl Lens {
                     rows.iter().position(|row| self.plan.table.primary_key_of(row) == after.primary_key);
                 rows.drain(..last.map_or(rows.len(), |last| last + 1));
             }
-            return Ok(Opened { rows, more: None });
+            return Ok(self.last_page(rows));
         }
         let reach = self.reach(source, at).await?;
         let mut fold = match (&self.plan.aggregate, after) {
@@ -65,14 +65,24 @@ impl Lens {
             (None, after) => {
                 let mut rows = self.all_rows(source, &reach, MOST_READS).await?;
                 rows.retain(|(place, _)| after.as_ref().is_none_or(|after| is_later(place, after)));
-                return Ok(Opened { rows: rows.into_iter().map(|(_, row)| row).collect(), more: None });
+                return Ok(self.last_page(rows.into_iter().map(|(_, row)| row)));
             }
         };
         fold.settle(self.aggregate().spare);
         Ok(Opened { rows: fold.differences().map(|it| it.to_row()).collect(), more: None })
     }
 
-    /// Only the rows that pass decide where a page ends, so that its end tells nothing of hidden ones.
+    fn last_page(&self, rows: impl IntoIterator<Item = Row>) -> Opened {
+        Opened { rows: rows.into_iter().map(|row| self.plan.sent_row(row)).collect(), more: None }
+    }
+
+    /// What a row counts for in a result that must be one page. The lens holds all of the row, and must also give up
+    /// wherever the query's own subscription would end a page, so that the client cannot tell which has answered.
+    pub(crate) fn held_bytes(&self, row: &Row) -> usize {
+        row.encoded().len().max(self.plan.sent_bytes(row))
+    }
+
+    /// Only what is sent decides where a page ends, so that its end tells nothing of hidden rows or columns.
     async fn page<S: Source>(
         &self,
         source: &S,
@@ -80,14 +90,15 @@ impl Lens {
         at: Position,
         mut after: Option<Cursor>,
     ) -> Result<Opened, S::Error> {
-        let (mut rows, mut bytes) = (Vec::new(), 0);
+        let (mut rows, mut bytes, mut whole_bytes) = (Vec::new(), 0, 0);
         loop {
             let (found, more) = self.rows_after(source, reach, after).await?;
             for (group, row) in found {
-                bytes += row.encoded().len();
+                bytes += self.plan.sent_bytes(&row);
+                whole_bytes += row.encoded().len();
                 let more = (bytes >= source.page_bytes())
                     .then(|| self.cursor(at, reach.groups[group].clone(), &row));
-                rows.push(row);
+                rows.push(self.plan.sent_row(row));
                 if more.is_some() {
                     return Ok(Opened { rows, more });
                 }
@@ -95,6 +106,9 @@ impl Lens {
             after = more;
             if after.is_none() {
                 return Ok(Opened { rows, more: None });
+            } else if whole_bytes / MOST_READS >= source.page_bytes() {
+                // Long hidden columns could make one page take minutes. The engine ends a page that is late.
+                return Err(GivesUp::TooManyRows.into());
             }
         }
     }
@@ -136,7 +150,7 @@ impl Lens {
             let (found, more) = self.rows_after(source, reach, after).await?;
             for (group, row) in found {
                 let home = self.home_of(&row).unwrap_or_else(|| reach.groups[group].clone());
-                bytes += row.encoded().len();
+                bytes += self.held_bytes(&row);
                 rows.push((self.cursor(Position::default(), home, &row), row));
             }
             after = more;

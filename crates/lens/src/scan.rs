@@ -217,7 +217,7 @@ impl Lens {
             rows.dedup_by(|(_, one), (_, other)| one.agrees_with(other, slots.iter().copied()));
             for (_, row) in self.sift(source, reach, rows, count - found.len()).await? {
                 order.check(&row).map_err(GivesUp::from)?;
-                bytes += row.encoded().len();
+                bytes += self.held_bytes(&row);
                 found.push(row);
             }
             if bytes >= source.page_bytes() {

@@ -89,6 +89,11 @@ impl Row {
         Row::new(self.kept_cells(slots))
     }
 
+    /// The length of the texts in that copy.
+    pub fn kept_bytes(&self, slots: &[Slot]) -> usize {
+        self.kept_cells(slots).flatten().map(<[u8]>::len).sum()
+    }
+
     /// Gives `write` the encoding of that copy, in parts.
     pub fn write_kept(&self, slots: &[Slot], mut write: impl FnMut(&[u8])) {
         self.kept_cells(slots).for_each(|cell| write_cell(cell, &mut write));

@@ -34,6 +34,7 @@ mod relations;
 mod scans;
 mod scope;
 mod screen;
+mod sent_rows;
 mod targets;
 mod values;
 

@@ -241,7 +241,9 @@ async fn changes(
         if filling.is_full() {
             return Some(filling.with_more());
         }
-        let (old, new) = (change.rows.old(), change.rows.new_row());
+        // As in the store, the other columns take no room, so the page's end does not show their length.
+        let narrow = |row: Row| read.columns.as_ref().map(|columns| row.keep(columns)).unwrap_or(row);
+        let (old, new) = (change.rows.old().map(narrow), change.rows.new_row().map(narrow));
         filling.push(Item { position: change.position, group: *group, xid: change.xid, old, new });
     }
     Some(filling.page)

@@ -16,7 +16,7 @@
 //! [`Config::resume_bytes`]: crate::config::Config::resume_bytes
 
 use sv_model::Position;
-use sv_query::Charge;
+use sv_query::{Charge, Plan};
 
 use crate::client::Client;
 use crate::feed::Feed;
@@ -31,7 +31,7 @@ const REOPENING_BYTES: u64 = 1 << 10;
 /// the grace period, and whose changes weigh half as much again as its result. A change has more headers than a row,
 /// so that is up to twice the bytes. Any failure gives `false`.
 pub(crate) async fn is_reopening_cheaper(client: &Client, after: Position, first: &Chunk) -> bool {
-    let (plan, missed) = (client.plan(), weight_of(&first.events));
+    let (plan, missed) = (client.plan(), weight_of(client.plan(), &first.events));
     let first_missed = first.events.first().map(|event| event.candidate.position).or(first.through);
     if first.current && missed <= REOPENING_BYTES
         || first_missed.is_none_or(|at| !client.front.recent.is_old(at))
@@ -63,7 +63,7 @@ pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
     let (head, allowance) = (client.head(), front.config.resume_bytes as u64);
     let known = Some(*weights.rows.lock()).filter(|known| !front.recent.is_old(known.at));
     // The refetch is cheaper only if the rows weigh less than this.
-    let break_even = estimate(page, head).saturating_sub(allowance) / ROWS_FACTOR;
+    let break_even = estimate(client.plan(), page, head).saturating_sub(allowance) / ROWS_FACTOR;
     let rows_at_least = known.map_or(0, |known| known.at_least);
     if rows_at_least >= break_even {
         return false;
@@ -84,7 +84,8 @@ pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
     let rows = weigh_rows(client, head, break_even).await.unwrap_or(u64::MAX);
     *weights.rows.lock() = RowsWeight { at: head, at_least: rows };
     let after = first_missed.before();
-    let (through, at_most) = page.through.map_or((after, 0), |through| (through, weight_of(&page.events)));
+    let (through, at_most) =
+        page.through.map_or((after, 0), |through| (through, weight_of(client.plan(), &page.events)));
     rows < break_even
         && changes_outweigh(client, ChangesWeight { after, through, at_most }, allowance + ROWS_FACTOR * rows)
             .await
@@ -93,16 +94,17 @@ pub(crate) async fn is_refetch_cheaper(client: &Client, page: &Chunk) -> bool {
 }
 
 /// The weight of the page and of all that follows it, if changes go on as densely as in the page's later half.
-fn estimate(page: &Chunk, head: Position) -> u64 {
+fn estimate(plan: &Plan, page: &Chunk, head: Position) -> u64 {
     let later = &page.events[page.events.len() / 2..];
     let [start, last] = [0, later.len() - 1].map(|index| later[index].candidate.position);
     let end = page.through.unwrap_or(last);
-    let rest = weight_of(later).saturating_mul(head.0.saturating_sub(end.0) + 1) / (end.0 - start.0 + 1);
+    let rest =
+        weight_of(plan, later).saturating_mul(head.0.saturating_sub(end.0) + 1) / (end.0 - start.0 + 1);
     // A page that ends inside a transaction says nothing about the size of the rest of it.
     if page.through.is_none() && start == last {
         u64::MAX
     } else {
-        rest.saturating_add(weight_of(&page.events))
+        rest.saturating_add(weight_of(plan, &page.events))
     }
 }
 
@@ -117,7 +119,7 @@ async fn changes_outweigh(client: &Client, mut counted: ChangesWeight, limit: u6
             return Some(false);
         }
         let chunk = feed.next().await.ok()?;
-        counted.at_most += weight_of(&chunk.events);
+        counted.at_most += weight_of(client.plan(), &chunk.events);
         counted.through = chunk.through.unwrap_or(counted.through);
         is_current = chunk.current;
     }

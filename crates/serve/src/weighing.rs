@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sv_engine::Event;
 use sv_model::{Position, Row};
+use sv_query::Plan;
 use tokio::time::timeout;
 
 use crate::client::Client;
@@ -14,13 +15,13 @@ pub(crate) const ROWS_FACTOR: u64 = 8;
 /// Rows may have to come from Postgres, which a resume does not otherwise need. It waits only this long for a page.
 const PAGE_PATIENCE: Duration = Duration::from_secs(1);
 
-fn weight_of_row(row: &Row) -> u64 {
-    MESSAGE_BYTES + row.encoded().len() as u64
+fn weight_of_row(plan: &Plan, row: &Row) -> u64 {
+    MESSAGE_BYTES + plan.sent_bytes(row) as u64
 }
 
-pub(crate) fn weight_of(events: &[Event]) -> u64 {
+pub(crate) fn weight_of(plan: &Plan, events: &[Event]) -> u64 {
     let rows = events.iter().filter_map(|it| it.candidate.after.as_ref().or(it.candidate.before.as_ref()));
-    rows.map(weight_of_row).sum()
+    rows.map(|row| weight_of_row(plan, row)).sum()
 }
 
 /// Stops counting at `limit`.
@@ -28,7 +29,7 @@ pub(crate) async fn weigh_rows(client: &Client, at: Position, limit: u64) -> Opt
     let (mut weight, mut after) = (0, None);
     loop {
         let page = timeout(PAGE_PATIENCE, client.first_sync(at, after)).await.ok()?.ok()?;
-        weight += page.rows.iter().map(weight_of_row).sum::<u64>();
+        weight += page.rows.iter().map(|row| weight_of_row(client.plan(), row)).sum::<u64>();
         after = page.more;
         if after.is_none() || weight >= limit {
             return Some(weight);

@@ -216,8 +216,8 @@ impl Reading {
                     budget.charge(work);
                     (self.work, self.bytes) = (self.work + work, sum.bytes());
                 } else {
-                    self.rows.push(row.clone());
-                    self.bytes += row.encoded().len();
+                    self.rows.push(reader.plan.plan.sent_row(row.clone()));
+                    self.bytes += reader.plan.plan.sent_bytes(row);
                 }
                 if self.bytes >= limit {
                     return Ok(Filtered::Enough(cursor(item)));

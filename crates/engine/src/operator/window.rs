@@ -42,7 +42,7 @@ impl WindowOpening {
             Turn::Waiting => {}
             Turn::Finished => {
                 let (rows, _) = self.0.take().expect("it has just finished").finish();
-                return Ok(Some(page(rows.iter().take(limit), place, shared.tuning.limits.page_bytes)));
+                return Ok(Some(page(rows.iter().take(limit), place, shared)));
             }
         }
         Ok(None)
@@ -59,7 +59,7 @@ pub fn cached(
     let margin = worker.windows.margin(place.subscription)?;
     let is_exact =
         (margin.since <= place.at || planted!("window-synced-from-later-rows")) && place.at <= delivered()?;
-    Some(page(margin.window().filter(|_| is_exact)?, place, shared.tuning.limits.page_bytes))
+    Some(page(margin.window().filter(|_| is_exact)?, place, shared))
 }
 
 /// The page of the window's rows that follows a cursor, and the cursor for the next. One that names none of the rows
@@ -67,15 +67,16 @@ pub fn cached(
 fn page<'r>(
     mut rest: impl ExactSizeIterator<Item = &'r Arc<SortedRow>>,
     place: &Place,
-    page_bytes: usize,
+    shared: &Shared,
 ) -> ResultPage {
+    let (plan, page_bytes) = (&shared.plans.get(place.asker.task.plan).plan, shared.tuning.limits.page_bytes);
     if let Some(after) = &place.after {
         rest.find(|row| row.primary_key == after.primary_key);
     }
     let (mut rows, mut bytes) = (Vec::new(), 0);
     while let Some(SortedRow { row, primary_key, .. }) = rest.next().map(|row| &**row) {
-        rows.push(row.clone());
-        bytes += row.encoded().len();
+        rows.push(plan.sent_row(row.clone()));
+        bytes += plan.sent_bytes(row);
         if bytes >= page_bytes && rest.len() > 0 {
             return (rows, Some(cursor(place.at, primary_key.clone())));
         }

@@ -215,6 +215,19 @@ async fn changes_are_kept_for_a_quarter_of_an_hour_and_through_new_statistics() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_column_that_was_not_asked_for_takes_no_room_in_a_page_of_changes() {
+    let mut world = World::roomy();
+    let after = put_projects(&mut world, 1);
+    world.narrowed.read(rows_of(&world, [0])).await.unwrap();
+    let through = world.put((1000..1020).map(|id| Task { body_bytes: 500, ..Task::typical(id, 0, 0) }));
+    let read = world.read(groups(0, [0]), Want::Changes { after, through });
+    let read = Read { columns: Some([ID, PROJECT].into()), limit_bytes: 1000, ..read };
+    let page = world.cache.read(read).now_or_never().expect("they are cached").unwrap();
+    assert_eq!((page.items.len(), page.more), (20, None));
+    assert!(page.items.iter().flat_map(|it| &it.new).all(|row| row.encoded().len() < 10));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_groups_of_a_row_with_many_members_share_it_and_its_changes() {
     let mut world = World::roomy();
     let chat = |status| Task { status, members: (0..1000).collect(), ..Task::default() };

@@ -52,7 +52,7 @@ impl Feed {
         self.backlog = match self.backlog {
             Backlog::Recent if is_old => Backlog::Old { since: Instant::now(), bytes: 0, next: LEAST_BYTES },
             Backlog::Old { since, bytes, next } if is_old => {
-                Backlog::Old { since, bytes: bytes + weight_of(page), next }
+                Backlog::Old { since, bytes: bytes + weight_of(self.plan(), page), next }
             }
             Backlog::Old { .. } => Backlog::Recent,
             other => other,
