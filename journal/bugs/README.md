@@ -1,6 +1,128 @@
 # The bugs
 
-This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [those found earlier](#the-bugs-found-earlier).
+This page has four lists: [the bugs of `abec9e5b`](#the-bugs-of-abec9e5b), [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the bugs of `e2cbe868`](#the-bugs-of-e2cbe868), and [those found earlier](#the-bugs-found-earlier).
+
+# The bugs of `abec9e5b`
+
+Models' reviews of `abec9e5b`, and of these fixes, found them. Each file names its scripts. A bug is fixed unless its line says otherwise.
+
+## Taken up
+
+- [Any new function delayed everybody beside many policies](any-new-function-delays-everybody-beside-many-policies.md)
+- [Await txid confirms everything after a wraparound](await-txid-confirms-everything-after-a-wraparound.md): fixed for the full id, and open after a restore
+- [A backdated token vouches for the time before it was issued](backdated-token-vouches-for-its-past.md)
+- [One slow client stopped other users' moves](blocked-channel-keeps-its-turns.md)
+- [The cache showed a row that the device had seen leave](cache-shows-a-row-that-has-left.md): fixed, but for the hourly check
+- [A channel froze while a token was checked or a node was awaited](channel-freezes-for-a-token-or-a-node.md)
+- [A claim that only the API reads misfiles a write](claim-that-only-the-api-reads-misfiles-a-write.md)
+- [A client that had given up its store lost, sent or reordered saved writes](client-without-its-store-gives-up-saved-writes.md)
+- [A comment hid a helper's change from an imported shape](comment-hides-a-helpers-change.md)
+- [A leader that was cut off went on serving the old primary](cut-off-leader-serves-the-old-primary.md): open
+- [A deferred trigger missed the local settings of a handler's transaction](deferred-trigger-misses-a-local-setting.md)
+- [A dump without the engine's schema does not restore cleanly](dump-without-the-engines-schema-does-not-restore.md): open
+- [Postgres's certificate was not judged as libpq judges it](expired-certificate-is-accepted.md)
+- [A full disk stopped every write](full-disk-stops-every-write.md): fixed in part
+- [The guard against `pg_upgrade` made a clean restore fail](guard-makes-a-clean-restore-fail.md)
+- [A guess vanished from a list that excludes nothing](guess-vanishes-from-a-list-that-excludes-nothing.md)
+- [A guessed time was NaN if times were numbers](guessed-time-is-nan-if-times-are-numbers.md)
+- [A shape that was handed over opened under the next user's token](handed-over-shape-opens-under-the-next-token.md)
+- [A handler's ROLLBACK undid another of its transactions, or hid its refusal](handlers-rollback-undoes-another-transaction.md): fixed in part
+- [A function that was created again unchanged stalled imported shapes](harmless-deploy-stalls-imported-shapes.md)
+- [Kept queries missed their checks](kept-queries-miss-their-checks.md)
+- [A kept query showed a write twice, or lost it for a moment](kept-query-shows-a-write-twice.md)
+- [A key below a shape's policies was ignored](key-below-policies-is-ignored.md)
+- [A transaction cost its rows times a team's members](large-team-costs-members-times-rows.md)
+- [A late deploy served a lower revision](late-deploy-serves-a-lower-revision.md): fixed in part
+- [Starved writes, piled orders, and panics](leads-on-links-and-panics.md)
+- [A lens paged in its scope's order, under a handle that named another (fixed)](lens-pages-in-another-order.md)
+- [A lens read a row from each of its scope's groups (fixed)](lens-reads-a-row-twice.md)
+- [A derived query waited for a move that it could not match (fixed for a live client)](lens-waits-for-a-move-it-cannot-match.md): fixed in part
+- [A lockdown that was lifted revealed the meantime](lifted-lockdown-reveals-the-meantime.md): fixed in part
+- [Long polls and event streams were silent for too long](live-requests-are-silent-for-too-long.md)
+- [Raising the tickets' lifetime revealed a lapse](longer-ticket-lifetime-reveals-a-lapse.md)
+- [`--memory` bounded little, and one user could end a node (fixed)](memory-flag-bounded-little.md): fixed in part
+- [After a migration, `local` queries threw or showed values that never were](migration-breaks-local-queries.md)
+- [A migration changed what a helper means, and left its text alone](migration-changes-what-a-helper-means.md)
+- [A moved card was in no count beside a `max`](moved-card-is-in-no-count-beside-a-max.md)
+- [A nested organization claim was silently ignored](nested-organization-claim-is-silently-ignored.md)
+- [A new owner of a SECURITY DEFINER function went unnoticed](new-owner-of-a-definer-function.md)
+- [An on-demand list depended on what other screens had loaded](on-demand-list-depends-on-other-screens.md)
+- [An on-demand list that was filtered by a joined row was ready and empty](on-demand-list-filtered-by-a-join-is-empty.md): fixed, but for effects
+- [An on-demand list with partners froze the app, or failed, if its rows were held](on-demand-list-freezes-or-fails-if-its-rows-are-held.md)
+- [One failure stopped TanStack DB's other live queries and collections](one-failure-stops-other-tanstack-queries.md)
+- [A transaction that was left open broke the SQLite store](open-transaction-breaks-the-sqlite-store.md)
+- [An own value stopped the PGlite store, which then kept revoked rows](own-value-stops-the-pglite-store.md)
+- [Page sizes show a hidden column's length](page-sizes-show-a-hidden-columns-length.md): narrowed
+- [A passing fault threw away saved writes](passing-fault-throws-away-saved-writes.md)
+- [A passing refusal erased the device's rows](passing-refusal-erases-rows.md)
+- [A query with related rows could skip changes (fixed)](paused-follower-skips-changes.md): it now has a test
+- [PGlite loses changes if it is told to retry a response that was cut short](pglite-after-a-cut-response.md): fixed under our guard
+- [A refusal shows that hidden rows are large](refusal-shows-that-hidden-rows-are-large.md): open, with a design
+- [Related rows came from a query with other `params`](related-rows-of-other-params.md)
+- [A rename locked out a fresh import, or leaked through the old one](renames-miss-an-imported-shape.md)
+- [A rendered page showed a write without the one before](rendered-page-shows-a-write-without-the-one-before.md)
+- [A restored dump locked everybody out of imported shapes](restored-dump-locks-out-imported-shapes.md)
+- [Restoring a dump from before the upgrade stopped the engine](restoring-a-dump-from-before-the-upgrade-stops-the-engine.md)
+- [A REVOKE did not reach an imported shape](revoke-leaks-through-an-imported-shape.md)
+- [A saved on-demand join never loaded after an offline reload](saved-join-never-loads-offline.md)
+- [A dump of the schema, loaded on 18, made the application's updates fail](schema-dump-on-18-makes-the-applications-updates-fail.md)
+- [After a handler's `COMMIT`, a setting had the former request's value](session-setting-becomes-the-former-requests.md)
+- [Signing out left rows in PGlite and in SQLite](sign-out-leaves-rows-in-the-store.md)
+- [A stranger's row failed a list, and showed that it exists](strangers-row-fails-a-list-and-shows-that-it-exists.md): narrowed
+- [A migration that swaps names opens a hidden column](swapped-names-open-a-hidden-column.md): fixed in part
+- [TanStack DB kept a guess in place of the real row](tanstack-keeps-a-guess-in-place-of-the-real-row.md)
+- [Two copies of TanStack DB gave wrong rows as ready](two-copies-of-tanstack-db.md)
+- [An old primary is served while the new one cannot be reached](unreachable-new-primary.md): narrowed, and its script still fails
+- [A write was posted to another tab's `url`](write-is-posted-to-another-tabs-url.md): fixed in part
+- [A write was sent with another tab's older role](write-is-sent-with-another-tabs-older-role.md): fixed in part
+- [A write passed saved ones, and was then overwritten by them](write-passes-saved-ones-with-no-record.md)
+- [A write without a grant blocked all later writes](write-without-a-grant-blocks-all-later-writes.md)
+- [A wrong clock threw away a saved write](wrong-clock-throws-away-a-saved-write.md)
+
+## Not yet reached
+
+These scripts failed at `abec9e5b`, and nobody has tried a fix. They have no expected failure in the repository yet.
+
+- `guards/filters-that-start-at-now-fill-the-nodes-views`
+- `guards/lookups-in-several-subqueries-are-charged-once`
+- `guards/one-users-resumes-keep-other-tenants-from-resuming`
+- `guards/one-users-searches-put-the-node-out-of-service`
+- `guards/query-that-starts-at-now-reads-beyond-its-budget`
+- `guards/refused-subquery-goes-on-stalling-other-tenants`
+- `ledger/added-serve-node-with-less-room-strands-working-clients`
+- `ledger/no-channel-resumes-through-the-balancer-while-nats-is-down`
+- `ledger/query-with-a-new-token-is-blanked-while-postgres-is-down`
+- `ledger/restarted-serve-node-without-shapes-forgets-the-ages-of-offsets`
+- `ledger/user-is-never-sent-to-the-worker-that-has-the-view`
+- `limits/node-refuses-queries-long-after-an-overload`
+- `field/small-move-waits-for-other-users-large-ones`
+- `adopter/changed-password-gives-no-warning`
+- `adopter/manuals-haproxy-exposes-every-path`
+- `adopter/manuals-nginx-stops-at-250-clients`
+- `adopter/new-table-stalls-a-rolling-deploy`
+- `adopter/node-without-keys-passes-its-health-check`
+- `adopter/rollback-refuses-shapes-on-healthy-nodes`
+- `adopter/wrong-peer-certificate-passes-the-first-restart`
+- `oncall/first-sync-of-a-hashed-table-holds-up-other-tables`
+- `oncall/reading-ahead-of-a-large-table-blocks-the-application`
+- `oncall/refuse-scans-does-not-stop-reading-ahead`
+- `adopter/edited-shape-blanks-screens-and-downloads-everything`
+- `adopter/refused-query-stays-dead-after-a-rolling-fix`
+- `devices/busy-client-polls-for-ever-after-one-silence`
+- `devices/cached-query-expires-while-it-is-in-use`
+- `devices/kept-window-downloads-its-whole-history`
+- `devices/preload-keeps-nothing-after-a-change-of-claims`
+- `devices/short-visits-use-up-the-clients-queries`
+- `devices/slow-requests-restart-each-other-for-ever`
+- `devices/slow-start-offline-shows-no-saved-rows`
+- `devices/suspended-list-loads-for-ever-on-a-slow-link`
+- `devices/tab-waits-ever-longer-for-a-paused-one`
+- `public/android-socket-outlives-a-pause`
+- `public/frozen-tab-stops-the-other-tabs-writes`
+- `public/one-slow-read-hides-the-saved-rows`
+- `public/phone-stays-paused-after-the-network-returns-in-the-background`
+- `public/query-used-offline-expires-from-the-cache`
+- `core/channels-name-ends-no-channel-on-another-node`
 
 # The bugs of `4bf6f264`
 
@@ -22,7 +144,7 @@ This page has three lists: [the bugs of `4bf6f264`](#the-bugs-of-4bf6f264), [the
 - [A cookie gave writes and rows to the next user](cookie-gives-writes-and-rows-to-the-next-user.md)
 - [A write passed saved ones, and was then overwritten by them](write-passes-saved-ones-with-no-record.md)
 - [A held write had no way out](held-write-has-no-way-out.md)
-- [A claim that only the API reads misfiles a write](claim-that-only-the-api-reads-misfiles-a-write.md), which is open
+- [A claim that only the API reads misfiles a write](claim-that-only-the-api-reads-misfiles-a-write.md), which was fixed later
 - [Reads of many partitions made the application's writes fail](reads-of-many-partitions-make-the-applications-writes-fail.md): `field/reads-of-many-partitions-make-the-applications-writes-fail`
 - [A wait to write the watermark was taken for a locked table](watermark-is-taken-for-a-locked-table.md)
 - [A small first sync waited for large ones](small-first-sync-waits-for-large-ones.md): `field/small-first-sync-waits-for-other-tenants-large-ones`
