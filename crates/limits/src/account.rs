@@ -38,6 +38,7 @@ struct Ledger {
     used: AtomicUsize,
     /// The part of `used` that is of [`Class::Cache`].
     cached: AtomicUsize,
+    resident: AtomicUsize,
     parent: Option<Account>,
 }
 
@@ -66,7 +67,7 @@ impl Account {
 
     fn under(parent: Option<Account>, limit: usize) -> Account {
         let (used, cached) = Default::default();
-        Account(Arc::new(Ledger { limit, used, cached, parent }))
+        Account(Arc::new(Ledger { limit, used, cached, resident: usize::MAX.into(), parent }))
     }
 
     /// Whether it has a clone, a child or a charge.
@@ -84,6 +85,15 @@ impl Account {
 
     pub fn cached(&self) -> usize {
         self.0.cached.load(Relaxed)
+    }
+
+    /// The size of the whole process, or `usize::MAX` until that is noted. No part of it can be larger.
+    pub fn resident(&self) -> usize {
+        self.0.resident.load(Relaxed)
+    }
+
+    pub fn note_resident(&self, bytes: usize) {
+        self.0.resident.store(bytes, Relaxed);
     }
 
     /// Whether so much is in use that caches are refused.

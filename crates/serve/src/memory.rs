@@ -38,7 +38,8 @@ impl Memory {
         let queries = statistics.subscriptions * SUBSCRIPTION_BYTES
             + statistics.plans * PLAN_BYTES
             + own[Part::Constants];
-        self.caches.record(cached);
+        // Each page of a window counts all its rows, though many pages may share one copy with the cache of groups.
+        self.caches.record(cached.min(self.account.resident()));
         self.work.record(queries + statistics.bytes() + own[Part::Tails] - cached);
         let account = &self.account;
         for part in CACHES {
@@ -50,5 +51,22 @@ impl Memory {
             others = others.with_most(part, most.max(account.limit() / LEAST_LOAD_SHARE));
         }
         others
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_that_count_the_same_rows_many_times_do_not_fill_a_small_process() {
+        let (account, own) = (Account::new(512), Usage::default().with(Part::Windows, 900));
+        let (mut memory, statistics) =
+            (Memory::new(&account), Statistics { window_bytes: 900, ..Default::default() });
+        for (resident, is_full) in [(200, false), (900, true)] {
+            account.note_resident(resident);
+            memory.settle((&statistics, own), Usage::default());
+            assert_eq!(account.is_full(), is_full, "with {resident} resident");
+        }
     }
 }

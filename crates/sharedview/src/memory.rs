@@ -130,6 +130,7 @@ impl Uncharged {
     /// A high process may never shrink again. So queries that end there make room for others, and while it does not grow, a
     /// quarter of the limit is left for them, whatever the caches cannot give back.
     fn note(&mut self, resident: usize, now: Instant) {
+        self.account.note_resident(resident);
         let (limit, resident) = (self.account.limit(), resident.saturating_sub(self.free));
         let charged = self.account.used().saturating_sub(self.charge.bytes());
         let cached = self.account.cached();
