@@ -40,6 +40,18 @@ We reasoned about these, and built none.
 
 Without event triggers only the closed schema helps. A dump from before version 39 then fails, and so does one that lacks a table with a trigger of ours. `uninstall` before the restore avoids both.
 
+The rename helps only if a join comes after the dump. A model's review of these fixes (`opscheck/clean-restore-cases`) found three other ways for a dump to lack a table with a trigger of ours, and the restore fails in each:
+
+- The dump left the table out with `--exclude-table`.
+- The table has been renamed since.
+- A later table was synced first, and given its deferrable key afterwards.
+
+We first gave `uninstall` as the remedy for these too, and its test failed. It drops the reader roles, which the dump's grants name, and `pg_restore` sends all of a table's grants as one command. So with `--single-transaction` nothing is restored, and without it the tables lose their other grants too. The manual now drops our two trigger functions instead, which worked in each case.
+
+Renaming the event trigger at each migration would cover the last two, but not the first. An untried idea is to make the trigger on a deferrable key a constraint trigger `FROM` one of our tables, which Postgres drops with that table. A `TRUNCATE` trigger cannot be one.
+
+The review also found that a role which may create schemas can take the guard's name (`opscheck/squatted-guard-schema`). If it puts a table there, the guard is never made, and `uninstall` and `prepare_for_pg_upgrade` fail until that schema is dropped.
+
 ## A wrong guess
 
 Our first test had a partitioned table with a primary key in the dump, and failed with `cannot drop inherited constraint`. That statement is about the application's own key, and the tools of 18.6 write it for any such table. So the tests use a deferrable key for a table that is in the dump.

@@ -98,5 +98,7 @@ It had failed on every recent build, with `--memory 7MiB`. With that flag and se
 ## What is left
 
 - The buffers of the log, of ingest, of comparisons and of leaps across a lapse have fixed bounds, of 32 to 320 MiB each. They count only by the process's size, which stops new queries and not them. So do the pages of first syncs, and the queues of blocked clients on an edge.
+- Windows that read their rows hold up to 64 MiB each, and nothing limits how many do so at once. One user's 300 windows of 1,000 rows of 19 KB took a node with `--memory 512MiB` to 1.9 GiB after one commit, and half of the other users' new queries got a 503. `abec9e5b` reached 1.5 GiB. With `--memory 128MiB`, 40 first syncs of such windows reached 600 MiB. They probably share one copy of the rows until the cache of groups evicts it (`opscheck/ways-to-fill-a-small-node`, case `resumes`).
+- A small node refuses some loads that `abec9e5b` served in the same container. With `--memory 128MiB`, a list of 50 tasks with the last of their 20,000 comments gets a 400 (`opscheck/small-node-and-related-rows`). The 71st user with 5,000 grants gets a 503 when the process has 163 MiB, where 150 took 206 MiB (`opscheck/large-subquery-on-a-small-node`). A larger `--view-bytes` raises both bounds.
 - Workers learn at each tick what is left, so they can pass the limit together by what they load in one.
 - The limit is read from the cgroup's `memory.max`, and not from systemd's `MemoryHigh=`. No real container was tried: the tests watch the process's peak.

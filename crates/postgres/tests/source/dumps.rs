@@ -265,3 +265,22 @@ async fn known_issue_without_event_triggers_a_later_table_fails_a_clean_restore(
     let database = Database::dumped(None, 18, Role::Owner).await.unwrap();
     restores_beside_later_tables(&database).await.unwrap();
 }
+
+/// The dump lists the event trigger by its present name, so the restore drops that before it meets our trigger on the table.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "cannot drop function sharedview.on_unchecked_write()")]
+async fn known_issue_a_table_that_the_dump_excludes_fails_a_clean_restore() {
+    let database = Database::dumped(None, 18, Role::Superuser).await.unwrap();
+    database.run("pg_dump -Fc --exclude-table=deferred > dump").await.unwrap();
+    database.run(&format!("{CLEAN} --single-transaction -d postgres dump")).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dump_that_excludes_a_table_restores_cleanly_once_our_triggers_are_dropped() -> Result<()> {
+    let database = Database::dumped(None, 18, Role::Superuser).await?;
+    database.run("pg_dump -Fc --exclude-table=deferred > dump").await?;
+    let remedy = "DROP FUNCTION sharedview.truncated, sharedview.on_unchecked_write CASCADE";
+    database.postgres.execute(remedy).await?;
+    database.run(&format!("{CLEAN} --single-transaction -d postgres dump")).await?;
+    database.sync(&["deferred"]).await
+}
