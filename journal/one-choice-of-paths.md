@@ -29,6 +29,8 @@ A plan's version may not depend on statistics, or an `ANALYZE` would cause refet
 - the shape also has a subquery on a column that the shape or the client lists, or
 - two conditions of one `AND` that are not negations read the same column, and the shape has both a claim and a key that is none.
 
+An `OR` whose other sides are false for the user counts as its one side, since it is planned as that. [The rule first missed this](bugs/wrong-count-outlasts-the-upgrade.md).
+
 The first attempts gave `(a = $1 AND a = $2) OR …` and `(a = $1 AND a <> $2) OR …` a new version for nothing. The recorded streams showed both.
 
 ## Checking it

@@ -153,6 +153,11 @@ pub struct AccessPathChooser<'a> {
     pub recorder: &'a Recorder,
 }
 
+/// Whether a side of an `OR` is a constant false or NULL, as query builders write for an empty list, and so adds no rows.
+fn is_never_true(side: &Expr) -> bool {
+    matches!(side.op, Op::Literal(..)) && *side != Expr::boolean(true)
+}
+
 impl AccessPathChooser<'_> {
     /// The paths and routes for a filter whose conjuncts are these.
     pub fn choose(&mut self, select: SelectId, fixed: &[Expr], varying: &[Expr]) -> Choice {
@@ -416,10 +421,7 @@ impl AccessPathChooser<'_> {
     fn union(&self, place: usize, sides: &[Expr], purpose: Purpose) -> Option<Access> {
         let (mut ways, mut worst, mut origin, mut is_exact) = (Vec::new(), None, Origin::default(), true);
         let mut used = Vec::new();
-        // A side that is a constant false or NULL, as query builders write for an empty list, adds no rows.
-        let sides =
-            sides.iter().filter(|side| !matches!(side.op, Op::Literal(..)) || **side == Expr::boolean(true));
-        for (number, side) in sides.enumerate() {
+        for (number, side) in sides.iter().filter(|side| !is_never_true(side)).enumerate() {
             let conditions = if side.op == Op::And { side.arguments.iter().collect() } else { vec![side] };
             if let Some(access) = self.best(&conditions, purpose) {
                 is_exact &= access.replaces.len() == conditions.len();

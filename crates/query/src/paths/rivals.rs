@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use sv_expr::{Comparison, Expr, Op};
 
-use super::Origins;
+use super::{Origins, is_never_true};
 use crate::narrowing::{among, conjuncts};
 use crate::planner::listed_keys;
 use crate::value::Ty;
@@ -20,7 +20,7 @@ pub fn had_wrong_rows(selects: &[Select], origins: &Origins) -> bool {
         return false;
     }
     let all = conjuncts(fixed).iter().chain(conjuncts(varying));
-    let of_shape = Vec::from_iter(all.filter(|it| it.op != Op::Narrowing));
+    let of_shape = Vec::from_iter(all.filter(|it| it.op != Op::Narrowing).flat_map(required_by));
     // The query could be read by this list, and its scope by a condition that finds a row twice.
     let is_listed_subquery = |condition: &&Expr| {
         let Op::In { select, .. } = condition.op else { return false };
@@ -40,6 +40,16 @@ pub fn had_wrong_rows(selects: &[Select], origins: &Origins) -> bool {
     of_shape.iter().any(|it| may_find_a_row_twice(it))
         && (of_shape.iter().any(is_listed_subquery)
             || has_rivals(&of_shape) && has_key_that_is(true) && has_key_that_is(false))
+}
+
+/// The condition itself, or the conjuncts of the one side of an `OR` that can be true. For all but administrators,
+/// `$2 = 'admin' OR …` gets the access paths of its second side.
+fn required_by(condition: &Expr) -> Vec<&Expr> {
+    let sides = condition.arguments.iter().filter(|side| !is_never_true(side));
+    match Vec::from_iter(sides)[..] {
+        [side] if condition.op == Op::Or => conjuncts(side).iter().flat_map(required_by).collect(),
+        _ => vec![condition],
+    }
 }
 
 fn gives_keys(op: &Op) -> bool {

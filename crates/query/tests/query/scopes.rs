@@ -86,3 +86,20 @@ fn only_the_clients_that_a_lens_may_have_given_wrong_rows_must_refetch() {
         assert_eq!(version != earlier, is_new, "{query:?}");
     }
 }
+
+/// The numbers are that build's too.
+#[test]
+fn a_side_of_an_or_that_is_false_for_the_user_hides_no_wrong_rows() {
+    let mine = "a IN (SELECT id FROM tasks WHERE b = ANY ($1))";
+    let is_admin = "9 = ANY ($1::int4[])";
+    for (permission, filter, is_new, earlier) in [
+        (format!("({is_admin} OR {mine}) AND tags && '{{1,2}}'"), "a = 7", true, 0xc92fbf0f6d410720),
+        (format!("{is_admin} OR {mine} AND (b = 1 OR id = 1)"), "a = 7", true, 0x7f7c0022291857ad),
+        (format!("{is_admin} OR {}", RIVALS[1]), "title <> ''", true, 0x162cad321147ea99),
+        (format!("{is_admin} OR {mine}"), "a = 7", false, 0x654b3afb2e3b503c),
+    ] {
+        let plan = plan(&tasks(), &narrowed(&permission, filter));
+        let version = u64::from_be_bytes(*plan.version.first_chunk().unwrap());
+        assert_eq!(version != earlier, is_new, "{permission}");
+    }
+}
