@@ -61,6 +61,8 @@ The trial loaded the scope's views before it chose, which charged nobody and dou
 
 **For the same cores of the clients, serve nodes take about 15% more, and the engine about 8%.** The aim was 5%. The trial had found no cost at a twentieth, where Kestrel's large team has a quarter of the members. At a tenth, 1.9% of the queries that are opened get a subscription as `large_team`.
 
+With [the other fixes of `abec9e5b`'s bugs](bugs/README.md#the-bugs-of-abec9e5b), at `d7f0620a`, three more pairs of 20 s gave 4.68 and 4.70 cores before, and **5.15 and 5.17 after, which is 10% more.** All of that was on the serve nodes, at 2.65 and 3.07. The p99 of the worst 10 s was 26 and 30 ms before, and 17 and 24 after. The first pair was on a noisy host, with 6.66 cores in a void run, and 6.40. Every run was exact, and the new build passed every gate in all three. So weighing only the cheapest route won back nothing that shows.
+
 ## What is left
 
 - Members still count in three cases: a filter with no key, a count over a transaction of more than 16,384 rows, and an import into a team that had few rows.

@@ -79,6 +79,7 @@ Models' reviews of `abec9e5b`, and of these fixes, found them. Each file names i
 - [A write without a grant blocked all later writes](write-without-a-grant-blocks-all-later-writes.md)
 - [A wrong clock threw away a saved write](wrong-clock-throws-away-a-saved-write.md)
 - [Windows filled a node that had room](windows-fill-a-node-that-has-room.md)
+- [A wrong count outlasted the upgrade that was to end it](wrong-count-outlasts-the-upgrade.md)
 
 ## Not yet reached
 

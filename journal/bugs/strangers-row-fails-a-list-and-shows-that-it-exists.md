@@ -85,3 +85,12 @@ Asking Postgres would end it for all but a row that takes too much work. We did 
 3. The node keeps the verdict in a bounded cache that the evaluator can read. A store's filter already passes on a row that it cannot decide.
 
 It also needs a rule for texts such as `today` or `1/2/2024`, whose value depends on the clock or on `DateStyle`, since every node must give one stream.
+
+## Two wrong verdicts
+
+A model's review of that change found two texts that Postgres reads, and that the engine now took for certain failures. So a list silently lacked a visible row, where it had had a 400.
+
+- `cast-to-an-array-with-a-backslash-hides-a-visible-row`: in `{Jan\ 5\ 2024}`, the engine cast the part before the backslash. It now leaves an unquoted item with an escape undecided. `abec9e5b` had this for `{-\1}`.
+- `cast-to-jsonb-with-serdes-key-hides-a-visible-row`: the JSON library fails on a valid object whose first key is `$serde_json::private::RawValue`. A failure is now certain only if the text also fails with `_` for each `$`. A check of the syntax alone was tried first, but it accepts `\u0000`, which Postgres does not.
+
+[`odd_texts.rs`](../../crates/query/tests/query/odd_texts.rs) compares both with Postgres. Such rows give the 400 again. Nobody else has read these two fixes.

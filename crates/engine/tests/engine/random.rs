@@ -883,6 +883,9 @@ fn every_state_of_a_query_with_related_rows_is_right() {
 const OF_RELATIONS: [&str; 5] =
     ["shared_group_kib", "party_debt", "sorted_group_rows", "related_lookahead", "spare_watches"];
 
+/// Only the serve role reads these, and its tests of large teams reach them.
+const OF_LENSES: [&str; 4] = ["repeated_rows", "crossings", "crossing_wait", "lens_backlog"];
+
 #[test]
 #[cfg_attr(not(debug_assertions), ignore = "a release does not count")]
 fn every_state_is_right_on_both_sides_of_every_threshold() {
@@ -901,7 +904,7 @@ fn every_state_is_right_on_both_sides_of_every_threshold() {
     println!("seeds that reached each threshold: {reached:?}");
     // The first needs a cohort of three parts with the same groups. The rest need arrays or a collation.
     let others = ["spare_groups", "long_row_bytes", "many_candidates", "sorting_work"];
-    let others = [&others[..], &OF_OWN_ROWS, &OF_RELATIONS].concat();
+    let others = [&others[..], &OF_OWN_ROWS, &OF_RELATIONS, &OF_LENSES].concat();
     let unreached = reached
         .into_iter()
         .filter(|(name, seeds)| *seeds == 0 && !others.contains(name) && !is_of_tallies(name));

@@ -218,6 +218,8 @@ fn parse_item<'a>(
     if !scanner.eat("\"") {
         return match scanner.take_while(|next| !"{},\"\\".contains(next)).trim_end_matches(is_space) {
             "" => Err(MALFORMED),
+            // Postgres reads on past an escape, so what precedes it says nothing of the item.
+            _ if scanner.0.starts_with(['\\', '"']) => Err(MALFORMED),
             text if text.eq_ignore_ascii_case("null") => Ok(Value::Null),
             text => item(text),
         };

@@ -25,7 +25,12 @@ pub fn cast(ty: &Ty, text: &str, allowance: &Allowance) -> Evaluated<Value<'stat
     match ty {
         Ty::Bool => Value::input(ty, trimmed, allowance),
         _ if ty.is_number() => number(ty, &trimmed.to_ascii_lowercase(), allowance),
-        Ty::Jsonb if error == json::MALFORMED => Err(BAD_SYNTAX),
+        // The library also fails on keys that it has reserved, which begin with `$`. An underscore is valid in the same places.
+        Ty::Jsonb if error == json::MALFORMED => {
+            let unreserved = text.replace('$', "_").replace(r"\u0024", r"\u005f");
+            let fails_too = Value::input(ty, &unreserved, allowance).is_err_and(|it| it == error);
+            Err(if fails_too { BAD_SYNTAX } else { error })
+        }
         Ty::Array(element) if trimmed.starts_with(['{', '[']) => {
             Array::parse(trimmed, |item| cast(element, item, allowance))
         }

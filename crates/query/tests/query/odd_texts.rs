@@ -112,3 +112,16 @@ async fn a_cast_to_jsonb_or_an_array_certainly_fails_only_where_postgres_fails()
     assert_eq!(json, ["1e999"]);
     assert!(arrays.iter().all(|it| it.contains(['{', '[']) && !it.contains("0xff")), "{arrays:?}");
 }
+
+#[tokio::test]
+async fn an_escape_in_an_array_or_a_reserved_key_in_jsonb_is_no_certain_failure() {
+    let texts = [
+        r"{Jan\ 5\ 2024}",
+        r"{0x\1}",
+        r"{-\1}",
+        r#"{"$serde_json::private::RawValue": 1}"#,
+        r#"[{"\u0024serde_json::private::RawValue": "x"}]"#,
+    ];
+    let [dates, integers] = [Ty::Date, Ty::Int4].map(|it| Ty::Array(it.into()));
+    compare([("date[]", dates), ("int4[]", integers), ("jsonb", Ty::Jsonb)], &texts.map(String::from)).await;
+}
